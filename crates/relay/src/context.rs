@@ -54,8 +54,13 @@ impl Settings {
         if self.id < relay { Side::Host } else { Side::Guest }
     }
 
+    /// A payee at this relay may move to any other, and a trunk must then carry its payment.
     pub(crate) fn largest_payment(&self, payee_relay: RelayId) -> Amount {
-        if payee_relay == self.id { MAX_AMOUNT } else { self.largest_on_trunk() }
+        match self.directory.relays.len() {
+            1 => MAX_AMOUNT,
+            _ if payee_relay == self.id => self.most_on_trunk(),
+            _ => self.largest_on_trunk(),
+        }
     }
 
     /// What the largest trunk takes when it has no other lock.

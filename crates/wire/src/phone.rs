@@ -201,7 +201,7 @@ pub enum ToRelay {
     /// Wrapped. As `Repay`, for this amount, whichever channel and relay had paid it.
     HandBack(PaymentHash, Amount),
     /// Wrapped, before their releases. These letters are one sale's notes, and go in one update.
-    Together(Vec<PaymentHash>, Extent),
+    Together(Vec<PaymentHash>, Extent, Goods),
     /// Wrapped. Signs the early timeout of the published claim lock that begins with this payment.
     WaiveClaim(PaymentHash, Signature),
 }
@@ -334,6 +334,15 @@ pub enum Extent {
     Unknown,
     /// None of them is to be locked until it is named again.
     Lacking,
+}
+
+/// Whether a payee may have given goods for a sale's notes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Goods {
+    /// The sale is paid whole, or refunded whole.
+    Kept,
+    /// If the sale is too large to go as one payment, its notes go one by one.
+    Given,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

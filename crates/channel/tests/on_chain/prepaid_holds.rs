@@ -4,6 +4,7 @@ use tallyfern_channel::closing::Fate;
 use tallyfern_wire::Amount;
 use tallyfern_wire::channel::ChannelKind::{self, Phone, PrepaidPhone};
 use tallyfern_wire::channel::Side::{self, Guest, Host};
+use tallyfern_wire::purse::MAX_NOTES;
 
 use crate::world::*;
 
@@ -29,7 +30,7 @@ fn close(kind: ChannelKind, by: Side, holds: u32, claims: u32) -> (Amount, usize
 
 #[test]
 fn hundreds_of_small_holds_come_back_whole() {
-    for (by, holds) in SIDES.into_iter().flat_map(|by| [57, 58, 102, 272, 380].map(|it| (by, it))) {
+    for (by, holds) in SIDES.into_iter().flat_map(|by| [57, 58, 102, 272].map(|it| (by, it))) {
         assert_eq!(close(PrepaidPhone, by, holds, 0), (0, 0), "{by:?} {holds}");
     }
 }
@@ -41,9 +42,10 @@ fn control_in_the_kind_before_they_pay_for_themselves() {
 }
 
 #[test]
-#[should_panic(expected = "the holds pay")]
-fn the_holds_of_eight_full_purses_come_back_whole() {
-    assert_eq!(close(PrepaidPhone, Host, 512, 0), (0, 0), "the holds pay");
+fn the_most_notes_that_a_wallet_keeps_come_back_whole() {
+    for by in SIDES {
+        assert_eq!(close(PrepaidPhone, by, MAX_NOTES as u32, 0), (0, 0), "{by:?}");
+    }
 }
 
 #[test]

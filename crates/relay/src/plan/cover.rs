@@ -1,121 +1,187 @@
-//! The one rule for a relay's money: its means must cover all that it has saved.
+//! The one rule for a relay's money: its coins must cover all that it has saved.
 //!
-//! A payment to a peer uses its amount up, and one between two of the relay's phones uses up the
-//! room that its payee lacks. A cap comes back when its trunk closes, and the room for a peer's
-//! letter comes back on the trunk. So of those the relay needs only the largest at once.
+//! It counts on no money that has yet to come back. A lock can pin any trunk, so a trunk counts only
+//! for what it can send its own peer. A payee can sleep on any top-up, so all room is added up.
 
 use tallyfern_wire::Amount;
 
-use super::Supply;
-use super::size::{Size, TOP_UP_FEE, TRUNK_RESERVE};
+use super::size::{SMALL, Size, TOP_UP_FEE, TRUNK_RESERVE};
 
-/// With less than this part of what is held to spare, a storm takes so many trunks, one after
+/// This part of the coins is never promised. It is for fees that rise, and for payments that no
+/// relay could reject: open notes, and those that follow a payee.
+const SLACK_PART: Amount = 16;
+/// With a cap of less than this part of what it must send, a storm takes so many trunks, one after
 /// another, that it lasts over 30 s.
-const SLACK_PART: Amount = 5;
-/// One letter leaves this part of what is not owed to other payments.
-const LEFT_PART: Amount = 5;
-/// Beside the room that is lacking, a part of it stays for small letters, which have no stake.
-/// It is twice what has come, for room and a cap, and between these two parts.
-const FLOAT_PARTS: [Amount; 2] = [32, 8];
+const CAP_PART: Amount = 5;
+/// Peers can make letters up. So all of those leave this part of what they could take: half for the
+/// relay's own phones' payments, and half in equal shares for peers that have few letters.
+const LEFT_PART: Amount = 8;
 /// Of a funding, and of the closes and joins that gather its coins.
 const FEES: Amount = 3 * TOP_UP_FEE;
-/// What a usual top-up costs. Each payment whose payee lacks room may take one.
-const USUAL_TOP_UP_FEE: Amount = TOP_UP_FEE / 3;
-/// Many payments can share a top-up, so their fees count for at most this part of the means.
-const TOP_UP_FEES_PART: Amount = 32;
+/// A little more than a usual top-up costs.
+const USUAL_TOP_UP_FEE: Amount = TOP_UP_FEE / 2;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Cover {
     /// The funds, and what the trunks would give back.
     pub means: Amount,
-    /// The part of those that is on trunks with stuck locks. It can go only to their peers.
-    pub pinned: Amount,
-    /// For peers, and in unspent notes.
-    pub held: Amount,
-    pub largest_held: Amount,
+    /// The funds, less what new trunks are taking, with what closed ones are giving back.
+    pub coins: Amount,
+    /// For the trunks that held payments and unspent notes lack.
+    pub for_trunks: Amount,
     /// What the payees of the relay's own phones' payments lack.
     pub room: Amount,
-    /// How many payments that is for.
-    pub roomless: u64,
-    /// The most that one peer's letter takes at once.
-    pub largest_stake: Amount,
-    /// The sum of all peers' letters.
+    /// The sum of peers' letters. Nobody looks whether their payees have room.
     pub letters: Amount,
+    /// The most that one of those takes at once.
+    pub largest_stake: Amount,
+    /// How many payments are in `room` and `letters`.
+    pub roomless: u64,
+    /// With a channel. One top-up serves all that wait for one of them.
+    pub phones: u64,
+    pub peers: u64,
+}
+
+/// What the relay must send one peer, as far as that takes a new trunk.
+#[derive(Clone, Copy)]
+pub(crate) struct Outflow {
+    /// Undecided, and in no lock.
+    pub held: Amount,
+    /// The part of that in payments that are over the cap of every trunk.
+    pub oversize: Amount,
+    pub largest: Amount,
+    /// What the trunks can send.
+    pub spare: Amount,
+    /// What the best of those can send whose caps carry the largest.
+    pub spare_for_largest: Amount,
+}
+
+impl Outflow {
+    /// For notes, which may go to any peer.
+    pub fn with_no_trunk(held: Amount, largest: Amount) -> Self {
+        Self { held, oversize: 0, largest, spare: 0, spare_for_largest: 0 }
+    }
+
+    pub fn with_trunk(self, Size { balance, cap }: Size) -> Self {
+        let sends = balance.saturating_sub(cap + 1);
+        let next = Self { spare: self.spare + sends, ..self };
+        if Size::most_under(cap) < self.largest {
+            return next;
+        }
+        let (oversize, spare_for_largest) =
+            (self.oversize.saturating_sub(sends), self.spare_for_largest.max(sends));
+        Self { oversize, spare_for_largest, ..next }
+    }
+
+    /// In coins.
+    pub fn cost(&self) -> Amount {
+        // Smaller payments can leave a part of what it needs on each of two trunks.
+        let stranded = if self.held > self.spare_for_largest { self.largest } else { 0 };
+        match self.held.saturating_sub(self.spare).max(self.oversize.max(stranded).min(self.held)) {
+            0 => 0,
+            gap => gap + trunk_cost(Size::bare(self.largest).cap.max(gap / CAP_PART)),
+        }
+    }
 }
 
 impl Cover {
+    /// For the payments that this relay has saved itself.
     fn owed(&self) -> Amount {
-        let top_ups = (self.roomless * USUAL_TOP_UP_FEE).min(self.means / TOP_UP_FEES_PART);
-        self.held + with_fee(self.room) + top_ups
+        self.for_trunks + with_fee(self.room) + self.roomless.min(self.phones) * USUAL_TOP_UP_FEE
     }
 
-    /// The least with which the relay can deliver all that it has saved.
+    /// A third of a stake is room, which is in the sum of the letters.
+    fn letters_cap(&self) -> Amount {
+        let least = if self.letters == 0 { 0 } else { trunk_cost(SMALL.cap) };
+        least.max(self.largest_stake - self.largest_stake / 3)
+    }
+
+    fn usable(&self) -> Amount {
+        self.coins - self.coins / SLACK_PART
+    }
+
+    /// The coins with which the relay can deliver all that it has saved.
     pub fn needed(&self) -> Amount {
-        let cap = Size::bare(self.largest_held).cap.max(self.held / SLACK_PART);
-        let [least, most] = FLOAT_PARTS.map(|part| self.room / part);
-        let for_letters = self.largest_stake.max(self.letters.saturating_mul(2).clamp(least, most));
-        self.owed() + for_letters.max(if cap == 0 { 0 } else { trunk_cost(cap) })
+        self.owed() + self.letters + self.letters_cap()
     }
 
-    /// What the relay may lend ahead of need.
+    /// What the relay may promise, or lend ahead of need.
     pub fn free(&self) -> Amount {
-        self.means.saturating_sub(self.needed())
+        self.usable().saturating_sub(self.needed())
     }
 
-    /// What may go into caps, and into room for peers' letters.
-    pub fn unowed(&self) -> Amount {
-        self.means.saturating_sub(self.owed())
+    /// The most that one peer's letters may add up to, if `kept` is kept for them now.
+    pub fn quota(&self, kept: Amount) -> Amount {
+        let most = kept + self.free();
+        most.saturating_sub(self.left_by_letters()).max(self.least_quota().min(most))
     }
 
-    /// The most that the cap and the room for one payee's letters from a peer may take.
-    pub fn intake(&self) -> Amount {
-        (self.unowed() - self.unowed() / LEFT_PART).min(self.unpinned())
+    /// What a peer may hold for this relay unasked. All peers can do so at once.
+    pub fn intake(&self, kept: Amount) -> Amount {
+        let with_share = |amount: Amount| kept + amount / self.peers.max(1);
+        let least = self.least_quota().min(with_share(self.free()));
+        let usual = with_share(self.free().saturating_sub(self.left_by_letters()));
+        usual.max(least).min(self.quota(kept))
     }
 
-    /// The room that one top-up may add for peers' letters, of which this is the `largest`, beside
-    /// `own` for other payments. The payee may sleep on it, so none of it is owed. A full relay lends
-    /// beyond its intake, or small letters would take the same money, at one splice each.
-    pub fn loan_beside(&self, largest: Amount, own: Amount) -> Amount {
-        let least = self.means.saturating_sub(own + stake(largest, 0)) / FLOAT_PARTS[1];
-        let [usual, most] =
-            [self.intake(), self.unowed()].map(|it| it.saturating_sub(stake(largest, 0)));
-        usual.max(least).min(most)
+    fn left_by_letters(&self) -> Amount {
+        self.usable().saturating_sub(self.owed()) / LEFT_PART
     }
 
-    /// What the relay could have in coins, beyond the room that is lacking.
-    fn unpinned(&self) -> Amount {
-        (self.means - self.pinned).saturating_sub(with_fee(self.room))
+    fn least_quota(&self) -> Amount {
+        self.left_by_letters() / 2 / self.peers.max(1)
     }
 
-    /// Whether a peer's letter fits, if its payee lacks so much room. `trunk` is one that would
-    /// carry it, and so has the money for its cap.
-    pub fn takes_letter(&self, amount: Amount, lack: Amount, trunk: Option<&Supply>) -> bool {
-        match trunk {
-            Some(_) if lack == 0 => true,
-            Some(trunk) if trunk.is_pinned => with_fee(lack) <= self.intake(),
-            _ => stake(amount, lack) <= self.intake(),
-        }
+    /// The room that one top-up may add for peers' letters, of which this is the `largest`. The
+    /// payee may sleep on it, so none of it is owed.
+    pub fn loan_for_letters(&self, largest: Amount) -> Amount {
+        self.coins.saturating_sub(self.owed() + stake(largest, 0))
     }
 
     pub fn is_tight(&self) -> bool {
-        self.needed() > self.means / 2
+        self.needed() > self.coins / 2
     }
 
-    /// With one more payment for a peer. `None` if that is not covered, or its cap alone would take
-    /// more than a relay that is full has to spare.
-    pub fn with_payment(self, amount: Amount) -> Option<Self> {
-        (amount <= self.means / (2 * (SLACK_PART + 1))).then_some(())?;
-        let largest_held = self.largest_held.max(amount);
-        Self { held: self.held + amount, largest_held, ..self }.if_covered()
+    pub fn is_uncovered(&self) -> bool {
+        self.needed() > self.coins
     }
 
-    pub fn has_room(self, lack: Amount) -> bool {
-        let next = Self { room: self.room + lack, ..self };
-        lack == 0 || (lack <= self.unpinned() && next.if_covered().is_some())
+    /// Whether the cap for such a payment would take at most a sixth of all that the relay has.
+    pub fn carries(&self, amount: Amount) -> bool {
+        amount <= self.means / (2 * (CAP_PART + 1))
     }
 
-    fn if_covered(self) -> Option<Self> {
-        (self.needed() <= self.means).then_some(self)
+    /// With one more payment, which turns one outflow into the next, if that is covered.
+    pub fn with_payment(self, [before, after]: [Outflow; 2]) -> Option<Self> {
+        let more = after.cost().saturating_sub(before.cost());
+        let next = Self { for_trunks: self.for_trunks + more, ..self };
+        // Coins that were kept for a larger payment may have gone onto the trunk that it would use.
+        let takes_nothing = more == 0 && (after.cost() == 0 || !self.is_uncovered());
+        (takes_nothing || next.is_covered()).then_some(next)
+    }
+
+    /// With one more payment between two of the relay's phones.
+    pub fn with_room(self, lack: Amount) -> Option<Self> {
+        let roomless = self.roomless + u64::from(lack > 0);
+        let next = Self { room: self.room + lack, roomless, ..self };
+        (lack == 0 || next.is_covered()).then_some(next)
+    }
+
+    /// With one more letter from a peer.
+    pub fn with_letter(self, amount: Amount, stake: Amount) -> Self {
+        let (letters, largest_stake) = (self.letters + amount, self.largest_stake.max(stake));
+        Self { letters, largest_stake, roomless: self.roomless + 1, ..self }
+    }
+
+    /// Whether that letter fits, if its peer has `kept` and `unseen` before it.
+    pub fn takes_letter(self, amount: Amount, (kept, unseen): (Amount, Amount)) -> bool {
+        let more =
+            self.with_letter(unseen + amount, stake(amount, amount)).needed() - self.needed();
+        kept + more <= self.quota(kept)
+    }
+
+    fn is_covered(&self) -> bool {
+        self.needed() <= self.usable()
     }
 }
 

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 
 use tallyfern_wire::{Amount, RelayId, Tag};
 
-pub(crate) use self::cover::{Cover, stake};
+pub(crate) use self::cover::{Cover, Outflow, stake};
 pub(crate) use self::duties::{Duties, MOST_LENT};
 use self::peer::MANY_TRUNKS;
 pub(crate) use self::peer::{MAX_TRUNKS, Peer, Supply, Wait};
@@ -92,7 +92,7 @@ impl Plan {
         let due = for_others + plan.sum(|it| if it.need > 0 { lack(it) } else { 0 });
         // One small trunk to each peer comes before anything ample.
         let free = plan.position.funds.saturating_sub(for_others + plan.sum(lack));
-        Self { due, free, ..plan }
+        Self { due, free: free.min(plan.position.cover.free()), ..plan }
     }
 
     fn sum(&self, of: impl Fn(&Peer) -> Amount) -> Amount {
@@ -212,7 +212,14 @@ impl Plan {
         // A large payment should fit beside small ones, if that leaves enough to send.
         let roomy = (3 * usual).min(balance / 2).min(balance.saturating_sub(gap + 1));
         let cap = (balance / part).max(roomy).max(fitting.cap);
-        Some((Size { balance, cap: cap.min(most_cap).min(largest.cap) }, payment))
+        let size = Size { balance, cap: cap.min(most_cap).min(largest.cap) };
+        (payment > 0 || self.keeps_cover(peer, size)).then_some((size, payment))
+    }
+
+    /// Whether a trunk takes only coins that are free, or that are kept for what it would carry.
+    fn keeps_cover(&self, peer: &Peer, size: Size) -> bool {
+        let kept = peer.outflow.cost().saturating_sub(peer.outflow.with_trunk(size).cost());
+        size.balance <= self.position.cover.free() + kept
     }
 
     /// The blocked payments for which the relay could fund a trunk now, largest first.

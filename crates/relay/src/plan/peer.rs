@@ -2,6 +2,7 @@
 
 use tallyfern_wire::{Amount, Tag};
 
+use super::Outflow;
 use super::size::{ALWAYS_ON_TRUNKS, SHORT_CAP_PART, SMALL, Size};
 
 /// Trunks with one peer that are open or opening.
@@ -14,6 +15,7 @@ const USUAL_TRUNKS: usize = 3;
 pub(crate) struct Peer {
     /// Undecided payments, and debts that no trunk has taken.
     pub need: Amount,
+    pub outflow: Outflow,
     pub mean_payment: Amount,
     pub sent_lately: Amount,
     /// Payments that have lately found no trunk, largest first.
@@ -58,7 +60,6 @@ pub(crate) struct Supply {
     /// What the peer has sent on it, less what it was sent.
     pub gained: Amount,
     pub has_locks: bool,
-    pub is_pinned: bool,
     pub is_jammed: bool,
     /// Of an earlier kind, which is used only until it has a successor.
     pub is_outdated: bool,
@@ -100,10 +101,9 @@ impl Peer {
             && self.needless().next().is_none()
     }
 
-    /// One on which the peer could send `amount`. A pinned one's money is of no other use.
-    pub fn trunk_for_letter(&self, amount: Amount) -> Option<&Supply> {
-        let fits = |it: &&Supply| it.cap >= Size::bare(amount).cap && it.peers_spare >= amount;
-        self.trunks.iter().filter(fits).max_by_key(|it| it.is_pinned)
+    /// Whether the peer could send `amount` on a trunk that is there.
+    pub fn has_trunk_for_letter(&self, amount: Amount) -> bool {
+        self.trunks.iter().any(|it| it.cap >= Size::bare(amount).cap && it.peers_spare >= amount)
     }
 
     pub fn has_urgent_wait(&self) -> bool {

@@ -6,6 +6,7 @@ use tallyfern_wire::{Amount, Height, PhoneId, Tag};
 use super::room::drawn_room;
 use crate::borrows::BudgetQuery;
 use crate::parts::liquidity::{EXTRA_PART, MIN_TOP_UP};
+use crate::parts::loans::Headroom;
 use crate::timing::IDLE_WAIT_BLOCKS;
 use crate::upgrade::is_outdated;
 
@@ -20,9 +21,14 @@ const MOST_IDLE_CLOSES: u32 = 4;
 const MOST_LATE_SPLICES: u32 = 3;
 
 impl BudgetQuery<'_> {
+    pub fn headroom(&self) -> Headroom {
+        let read = || Headroom::new(self.position().cover(), self.loans.total());
+        self.loans.headroom().unwrap_or_else(read)
+    }
+
     /// The funds that nothing saved needs.
     pub fn free_funds(&self) -> Amount {
-        self.utxos.funds().min(self.position().cover().free())
+        self.utxos.funds().min(self.headroom().lendable(self.loans.total()))
     }
 
     /// The most room that one phone gets beyond what waits for it.

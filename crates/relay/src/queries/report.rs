@@ -110,7 +110,7 @@ impl ReportQuery<'_> {
                 owed: peers.iter().map(|peer| peer.owed).sum(),
                 needed: cover.needed(),
                 free: cover.free(),
-                is_short: self.liquidity.is_short(tip) || cover.needed() > cover.means,
+                is_short: self.liquidity.is_short(tip) || cover.is_uncovered(),
                 daily_loss: self.loans.losses().of_last_day(tip),
                 loss_bound: self.budget().loss_bound(),
                 is_past_loss_bound: self.budget().is_past_loss_bound(),

@@ -145,7 +145,7 @@ impl RoomQuery<'_> {
     /// The room for all the letters that wait, as far as it leaves what the relay owes, and the
     /// cap that those letters need. Room for its own phones' payments is a part of what it owes.
     pub fn room_for_letters(&self, phone: PhoneId, room: Amount) -> Amount {
-        let cover = self.position().cover();
+        let cover = self.budget().headroom().cover();
         let waiting = self.mail.of(phone).filter(|mail| mail.is_waiting() && mail.claim.is_none());
         let amounts = |is_own| {
             let letters =
@@ -154,8 +154,7 @@ impl RoomQuery<'_> {
         };
         let peers = amounts(false).filter(|&it| Size::bare(it).cap <= cover.means);
         let own: Amount = amounts(true).sum();
-        let most = own.max(room)
-            + cover.loan_beside(peers.clone().max().unwrap_or(0), own.saturating_sub(room));
+        let most = own.max(room) + cover.loan_for_letters(peers.clone().max().unwrap_or(0));
         // Room for a part of a letter would be of no use.
         peers.fold(own, |sum, amount| if sum + amount <= most { sum + amount } else { sum })
     }

@@ -10,6 +10,7 @@ pub enum Prefix {
     NoteCounts = b'(',
     Namesakes = b')',
     Statements = b'{',
+    LetterQuotas = b'[',
     FirstOwnBreach = b'+',
     Endings = b'|',
     RefundedLetters = b'B',

@@ -351,7 +351,7 @@ fn a_top_up_that_was_taken_back_does_not_cost_a_payee_its_next_channel() {
     // It sleeps for five minutes in the top-up for a true payment.
     let next = world.wallet(PAYEE).channel().unwrap().clone();
     assert_eq!((next.state().number, next.state().balances.guest), (0, 0));
-    world.pay(3, PAYEE, 3_000_000, Expiry::After(43_200)).unwrap();
+    (0..40).for_each(|_| _ = world.pay(3, PAYEE, 75_000, Expiry::After(43_200)).unwrap());
     visit(&mut world, 3);
     world.wake(PAYEE);
     wait(&mut world, |world| in_mempool(world, next.terms().funding).is_some());

@@ -141,7 +141,8 @@ fn a_payment_over_the_largest_room_whose_room_another_has_taken_is_rejected() {
 #[test]
 fn a_made_up_letter_does_not_get_a_payment_over_the_largest_room_refunded() {
     let (phone_balance, relay_funds) = (4 * MAX_ROOM, Some(100 * MAX_ROOM));
-    let mut world = World::new(Shape { phones: 4, phone_balance, relay_funds, ..shape(2) });
+    let shape = Shape { trunk_balance: 20 * MAX_ROOM, ..shape(2) };
+    let mut world = World::new(Shape { phones: 4, phone_balance, relay_funds, ..shape });
     for amount in [MAX_ROOM, 1000] {
         world.pay(PAYEE, 3, amount, Expiry::After(43_200)).unwrap();
     }
@@ -156,6 +157,33 @@ fn a_made_up_letter_does_not_get_a_payment_over_the_largest_room_refunded() {
     world.run_for(2000);
     world.wake(PAYEE);
     assert!(world.run_until(30_000, |world| count_received(world) == 1), "it is not paid");
+}
+
+#[test]
+fn letters_that_two_peers_make_up_stop_no_payment_of_a_relays_phones_or_of_a_third_peer() {
+    let [honest, payee, neighbour] = [0, 1, 5];
+    // Large letters keep a cap too, and the first leaves the cover unread.
+    for amounts in [vec![100_000; 150], vec![2_000_000; 8], vec![600_000, 8_000_000, 2_000_000]] {
+        let (relay_funds, trunk_balance) = (Some(10_000_000), 100_000_000_000);
+        let shape = Shape { phones: 10, phone_room: 0, relay_funds, trunk_balance, ..shape(4) };
+        let mut world = World::new(shape);
+        world.run_for(40_000);
+        let (invoice, expiry) = (world.wallet(9).invoice(), world.height() + 50_000);
+        for (number, amount) in (0..).zip(amounts.repeat(2)) {
+            let letter = made_up(&world, &invoice, number, amount, expiry);
+            let liar = Party::Replica(2 + number as u16 % 2, 0);
+            assert!(say(&mut world.env, liar, PAYEES_RELAY, &letter));
+        }
+        world.run_for(20_000);
+        for (from, to) in [(honest, payee), (neighbour, payee), (neighbour, honest)] {
+            let paid = |world: &World| world.events(to).filter(|it| is_received(it)).count();
+            let before = paid(&world);
+            world.pay(from, to, 20_000, Expiry::After(43_200)).unwrap();
+            [from, to].into_iter().for_each(|phone| world.wake(phone));
+            let is_paid = world.run_until(30_000, |it| paid(it) > before);
+            assert!(is_paid, "{from} to {to}, behind letters of {}", amounts[0]);
+        }
+    }
 }
 
 #[test]

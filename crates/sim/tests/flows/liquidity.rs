@@ -1,7 +1,7 @@
 mod covers;
 mod meshes;
 mod plans;
-mod scene;
+pub(crate) mod scene;
 
 use tallyfern_channel::tx::payout;
 use tallyfern_sim::{Action, Party, Shape, World};

@@ -56,6 +56,18 @@ fn gain(world: &World, phone: usize) -> Amount {
 }
 
 #[test]
+fn a_wallet_keeps_no_more_notes_than_a_restore_brings_back_whole() {
+    let mut world = World::new(Shape { phones: 9, ..Shape::default() });
+    let keep = |world: &mut World, trader| {
+        let payee = Some(world.wallet(trader).invoice().payee);
+        let wish = PurseWish { amount: 64, sales: 64, step: 1, blocks: BLOCKS, payee };
+        world.with_wallet(BUYER, |wallet| wallet.keep_purse(wish))
+    };
+    (1..6).for_each(|trader| keep(&mut world, trader).unwrap());
+    assert_eq!(keep(&mut world, 6), Err(PurseError::TooManyNotesInAll(320)));
+}
+
+#[test]
 fn a_trader_collects_notes_in_one_sync_though_the_buyer_stays_away() {
     for (trader, is_bound) in
         [(TRADER, false), (TRADER, true), (NEIGHBOUR, false), (NEIGHBOUR, true)]

@@ -49,14 +49,15 @@ fn a_restored_payer_has_its_refund_by_the_expiry() {
 }
 
 #[test]
-#[should_panic(expected = "it is refunded though its payee is in time")]
-fn a_payment_too_large_for_a_trunk_follows_its_payee() {
+fn a_payment_within_a_relay_is_saved_only_if_it_could_follow_its_payee() {
     const NEIGHBOUR: usize = 2;
     let shape = Shape { trunk_balance: BALANCE, phone_balance: 50 * BALANCE, ..Shape::default() };
     let mut world = World::new(Shape { relay_funds: Some(1000 * BALANCE), ..shape });
-    world.pay(PAYER, NEIGHBOUR, 40 * BALANCE, LONG).unwrap();
+    for amount in [40 * BALANCE, BALANCE / 10, BALANCE / 11] {
+        world.pay(PAYER, NEIGHBOUR, amount, LONG).unwrap();
+    }
     visit(&mut world, PAYER);
-    assert_eq!(shown!(world, PAYER, Saved), 1);
+    assert_eq!((shown!(world, PAYER, Saved), shown!(world, PAYER, Rejected)), (1, 2));
     world.set_status(0, RelayStatus::Draining);
     world.close(NEIGHBOUR).unwrap();
     world.wake(NEIGHBOUR);

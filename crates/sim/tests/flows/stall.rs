@@ -196,8 +196,8 @@ fn a_neighbours_payment_gets_a_ticket_only_if_it_could_follow_a_trader_who_moves
         world.set_status(1, RelayStatus::Retired);
         pass_blocks(&mut world, 10);
         world.drain();
-        assert_eq!(shown!(world, NEIGHBOUR, Refunded), usize::from(!fits_a_trunk));
-        assert_eq!(shown!(world, TRADER, Missed), 0);
+        assert_eq!(shown!(world, NEIGHBOUR, Rejected), usize::from(!fits_a_trunk));
+        assert_eq!(shown!(world, NEIGHBOUR, Refunded) + shown!(world, TRADER, Missed), 0);
     }
 }
 

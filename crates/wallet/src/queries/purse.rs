@@ -2,7 +2,7 @@
 
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::features::Features;
-use tallyfern_wire::purse::Assignment;
+use tallyfern_wire::purse::{Assignment, MAX_NOTES};
 use tallyfern_wire::{Amount, PaymentHash};
 
 use crate::borrows::PurseQuery;
@@ -66,7 +66,10 @@ impl<'a> PurseQuery<'a> {
             funds.checked_sub(hold).map(|left| funds = left).is_some()
                 && self.payments().has_room_for_holds(&holds, |_| true)
         };
-        amounts.into_iter().take_while(fits).collect()
+        // An earlier release let a wallet wish for more.
+        let kept = self.purses.all.iter().filter(|it| !it.is_retired);
+        let places = MAX_NOTES.saturating_sub(kept.map(|it| self.notes_in(it.id).len()).sum());
+        amounts.into_iter().take(places).take_while(fits).collect()
     }
 
     fn is_awaited(&self, hash: PaymentHash) -> bool {

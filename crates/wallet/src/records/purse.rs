@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::invoice::Payee;
-use tallyfern_wire::purse::{DoubleSpend, MAX_PURSE_NOTES, MAX_PURSES, SealedTender};
+use tallyfern_wire::purse::{DoubleSpend, MAX_NOTES, MAX_PURSE_NOTES, MAX_PURSES, SealedTender};
 use tallyfern_wire::{Amount, Height};
 
 use crate::records::life::{Life, LifeError, Span};
@@ -117,6 +117,11 @@ pub enum PurseError {
     TooManyNotes,
     #[error("a wallet keeps at most {MAX_PURSES} purses")]
     TooManyPurses,
+    #[error(
+        "a wallet keeps at most {MAX_NOTES} notes, as a restore could not bring more back whole, \
+         and its other purses have {0}: choose fewer sales or a larger step"
+    )]
+    TooManyNotesInAll(usize),
     #[error(
         "the purse has no notes for this payee with enough time left. Fill it while you have \
          coverage"

@@ -15,7 +15,7 @@ use tallyfern_wire::groups::GroupStatus;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::payment::Note;
 use tallyfern_wire::phone::{
-    ChannelStatus, Ending, Extent, Hello, Rejection, ToPhone, ToRelay, Verdict,
+    ChannelStatus, Ending, Extent, Goods, Hello, Rejection, ToPhone, ToRelay, Verdict,
 };
 use tallyfern_wire::rotation::Server;
 use tallyfern_wire::stamp::Claim;
@@ -93,7 +93,7 @@ fn every_message_is_encoded_as_published_and_is_named_on_the_page() {
     let (types, lines) = sample! {
         Hello, ToRelay, ToPhone, ToTower, FromTower, Invoice, Note, Record, Backup, BackupEnd, Open,
         ChannelKind, Side, ClaimEnd, ChannelStatus, Rejection, Ending, Verdict, RecordKind, Claim, Finding,
-        RelayStatus, GroupStatus, DiaryRequest, Excerpt, Server, Extent
+        RelayStatus, GroupStatus, DiaryRequest, Excerpt, Server, Extent, Goods
     };
     assert_published("wire-messages.jsonl", &lines);
 

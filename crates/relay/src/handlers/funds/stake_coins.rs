@@ -37,7 +37,7 @@ impl StakeCoinsHandler<'_> {
                 .all(|tag| self.channels.is_under_way(&tag));
         let most_lent = if returns { MOST_LENT_AGAIN } else { MOST_LENT };
         let is_covered =
-            returns || self.mail.has_any_for(&phone) || cost <= self.position().cover().free();
+            returns || self.mail.has_any_for(&phone) || cost <= self.budget().free_funds();
         let is_taken =
             assured.is_some() || (is_covered && lent / most_lent <= funds.saturating_sub(cost));
         if !is_taken {

@@ -1,16 +1,20 @@
 //! Keeping what is saved for the relay's phones within its cover, whichever relay saves it.
 //!
 //! Each peer has a statement, within which it saves payments unasked, even while this relay is down.
-//! Beyond it the peer asks first, as only this relay knows a payee and its room.
+//! All statements together fit what is free. Beyond its own a peer asks first, as only
+//! this relay knows a payee and its room.
 
 use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::payment::{Face, Notice};
 use tallyfern_wire::peer::{Statement, ToPeer};
 use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::{Amount, PhoneId, RelayId};
 
 use crate::borrows::KeepCoverHandler;
-use crate::plan::class_of;
+use crate::parts::loans::Headroom;
+use crate::parts::mail::summand;
+use crate::plan::{Cover, class_of, stake};
 
 /// While payees lack less than this part of what is free, none is looked up: each counts as having
 /// no room.
@@ -34,33 +38,68 @@ impl KeepCoverHandler<'_> {
     /// Once a block.
     pub fn review_cover(&mut self) {
         self.mail.forget_old_forecasts(self.chain.height());
+        self.mail.quotas_mut().forget_overdue(self.chain.height());
         self.loans.take_changed().into_iter().for_each(|phone| self.recount_room(phone));
         for relay in self.settings.other_relays() {
             self.peers.trunks_mut(relay).look_for_pins(self.channels, self.chain.height());
         }
-        self.state_to_all();
+        self.read_cover();
     }
 
-    /// Peers must not go on saving, until the next block, against money that has been taken.
-    pub fn on_admitted(&mut self, amount: Amount) {
-        if self.liquidity.take_from_stated(amount) {
-            self.state_to_all();
+    /// As it was last read, with all that has been promised since.
+    pub fn cover(&mut self) -> Cover {
+        self.headroom().cover()
+    }
+
+    fn headroom(&mut self) -> Headroom {
+        self.loans.headroom().unwrap_or_else(|| self.read_cover())
+    }
+
+    /// For a payment or a letter that has its record. Peers must not go on saving, until the next
+    /// block, against money that has been taken.
+    pub fn promise(&mut self, cover: Cover) {
+        let mut headroom = self.headroom();
+        headroom.promise(cover);
+        self.loans.set_headroom(headroom);
+        self.mail.set_intake(cover.quota(0));
+        if headroom.is_stale() {
+            self.read_cover();
         }
     }
 
-    fn state_to_all(&mut self) {
-        let intake = self.position().cover().intake();
-        self.liquidity.on_stated(intake);
-        self.mail.set_intake(intake);
-        self.settings.other_relays().for_each(|relay| self.state(relay, intake));
+    /// For a notice that the relay had no letter for.
+    pub fn on_letter(&mut self, origin: RelayId, face: Face) {
+        let mail = self.mail.get((origin, face.hash)).filter(|_| origin != self.settings.id);
+        if let Some(stake) = mail.map(|it| it.stake) {
+            let amount = self.mail.quotas_mut().on_letter(origin, summand(face));
+            let cover = self.cover().with_letter(amount, stake);
+            self.promise(cover);
+        }
     }
 
-    pub fn state_to(&mut self, relay: RelayId) {
-        self.state(relay, self.position().cover().intake());
+    fn read_cover(&mut self) -> Headroom {
+        let mut cover = self.position().cover();
+        let count = |relay| {
+            let kept = self.position().kept_for_letters(relay);
+            let letters = self.position().letters_from(relay).min(cover.quota(kept)).max(kept);
+            cover.letters += letters - kept;
+            (relay, letters)
+        };
+        // Until the next reading, only the intakes are sure to fit beside each other.
+        for (relay, letters) in Vec::from_iter(self.settings.other_relays().map(count)) {
+            let intake = *class_of(cover.intake(letters)).start();
+            self.mail.quotas_mut().set(relay, letters.max(intake));
+        }
+        let headroom = Headroom::new(cover, self.loans.total());
+        self.loans.set_headroom(headroom);
+        self.mail.set_intake(cover.quota(0));
+        self.settings.other_relays().for_each(|relay| self.state_to(relay));
+        headroom
     }
 
     /// The sums are rounded, so that few blocks change a statement.
-    fn state(&mut self, relay: RelayId, intake: Amount) {
+    pub fn state_to(&mut self, relay: RelayId) {
+        let intake = self.cover().intake(self.position().kept_for_letters(relay));
         let notes = self.payments.in_notes_bound_at(relay).max(self.payments.largest_note());
         let (intake, largest) = match self.settings.own_status() {
             RelayStatus::Serving => (
@@ -74,7 +113,7 @@ impl KeepCoverHandler<'_> {
         self.peers.state(relay, statement, self.chain.height());
     }
 
-    /// Other relays' letters do not count, as they may be made up, and bring their money with them.
+    /// `held` is all that `origin` holds for this relay.
     pub fn on_inquiry(
         &mut self,
         origin: RelayId,
@@ -85,29 +124,53 @@ impl KeepCoverHandler<'_> {
         let answer = if face.amount > self.settings.most_on_trunk() {
             Err(Rejection::Amount)
         } else {
-            let (cover, payee) = (self.position().cover(), self.payee(origin, face, notice));
-            let peer = self.position().peer(origin);
-            let fits =
-                |lack| cover.takes_letter(face.amount, lack, peer.trunk_for_letter(face.amount));
-            let unseen = held.saturating_sub(self.mail.sum_from(origin));
-            if fits(payee.lack(0)) && !fits(payee.lack(unseen)) {
+            let payee = self.payee(origin, face, notice);
+            let unseen = held.min(MAX_AMOUNT).saturating_sub(self.mail.tally_from(origin).amount);
+            let kept = self.position().kept_for_letters(origin);
+            let uncounted = unseen.saturating_sub(self.mail.quotas().awaited(origin).amount)
+                + (self.position().letters_from(origin) - kept);
+            let is_covered = self.cover().takes_letter(face.amount, (kept, uncounted));
+            let takes_no_coins = !is_covered
+                && payee.lack(0) == 0
+                && self.position().peer(origin).has_trunk_for_letter(face.amount);
+            if takes_no_coins && payee.lack(unseen) > 0 {
                 // Payments whose letters are yet to come may be for the same payee.
                 return;
             }
-            self.allow(origin, face, &payee, fits(payee.lack(0)))
+            let answer = self.allow(origin, face, &payee, is_covered || takes_no_coins);
+            answer.inspect(|()| self.await_letter(origin, face.amount, is_covered))
         };
         self.peers.tell_wrapped(origin, ToPeer::Allowed(asker, face.hash, answer));
     }
 
-    /// For a payment between two of the relay's phones. Gives the room that its payee lacks for it.
-    pub fn allow_own(&mut self, face: Face, notice: &Notice) -> Result<Amount, Rejection> {
-        let (cover, amount) = (self.position().cover(), face.amount);
-        if amount <= self.settings.max_room && cover.room + amount <= cover.free() / UNSEEN_PART {
-            return Ok(amount);
+    fn await_letter(&mut self, origin: RelayId, amount: Amount, is_covered: bool) {
+        let stake = if is_covered { stake(amount, amount) } else { 0 };
+        let cover = self.cover().with_letter(amount, stake);
+        self.mail.quotas_mut().on_allowed(origin, (amount, stake), self.chain.height());
+        if is_covered {
+            let quota = self.position().letters_from(origin).max(self.mail.quotas().of(origin));
+            self.mail.quotas_mut().set(origin, quota);
+        }
+        self.promise(cover);
+    }
+
+    /// For a payment between two of the relay's phones. Gives the room that its payee lacks for it,
+    /// and the cover with that.
+    pub fn allow_own(&mut self, face: Face, notice: &Notice) -> Result<(Amount, Cover), Rejection> {
+        let (cover, amount) = (self.cover(), face.amount);
+        let is_unseen =
+            amount <= self.settings.max_room && cover.room + amount <= cover.free() / UNSEEN_PART;
+        if let Some(next) = cover.with_room(amount).filter(|_| is_unseen) {
+            return Ok((amount, next));
         }
         let payee = self.payee(self.settings.id, face, notice);
         let lack = amount.min(payee.lack(0));
-        self.allow(self.settings.id, face, &payee, cover.has_room(lack)).map(|()| lack)
+        let next = cover.with_room(lack);
+        self.allow(self.settings.id, face, &payee, next.is_some())?;
+        if next.is_some_and(|it| it.is_tight()) {
+            self.liquidity.note_shortage(self.chain.height());
+        }
+        Ok((lack, next.unwrap_or(cover)))
     }
 
     fn payee(&mut self, origin: RelayId, face: Face, notice: &Notice) -> Payee {

@@ -27,8 +27,6 @@ pub(crate) const MIN_TAKE_BACK: Amount = 50_000;
 pub(crate) const MIN_TOP_UP: Amount = 20_000;
 /// The most room that a top-up gives beyond need, as a part of the relay's funds.
 pub(crate) const EXTRA_PART: Amount = 32;
-/// A stated intake may be too high by this part.
-const STATED_SLACK_PART: Amount = 8;
 
 pub(crate) struct Liquidity {
     short_until: Height,
@@ -40,8 +38,6 @@ pub(crate) struct Liquidity {
     blocked_top_ups: Waits,
     /// The most that a payee waits for in one funding.
     expected_funding: Amount,
-    /// What the relay may admit before it states its intake again.
-    stated_slack: Amount,
     usual_payment: UsualPayment,
     renewals: RenewalPace,
     /// Channels of older kinds will soon be closed.
@@ -58,7 +54,6 @@ impl Default for Liquidity {
             recoining,
             blocked_top_ups: Waits::default(),
             expected_funding: 0,
-            stated_slack: 0,
             usual_payment,
             renewals,
             is_sunset_near: false,
@@ -96,16 +91,6 @@ impl Liquidity {
 
     pub fn expect_funding(&mut self, amount: Amount) {
         self.expected_funding = amount;
-    }
-
-    pub fn on_stated(&mut self, intake: Amount) {
-        self.stated_slack = intake / STATED_SLACK_PART;
-    }
-
-    /// Tells whether the intake must be stated again.
-    pub fn take_from_stated(&mut self, amount: Amount) -> bool {
-        self.stated_slack = self.stated_slack.saturating_sub(amount);
-        self.stated_slack == 0
     }
 
     pub fn note_sunset(&mut self, is_near: bool) {

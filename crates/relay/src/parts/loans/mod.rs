@@ -1,5 +1,6 @@
 //! What the relay has put into each phone's channel, or has signed for.
 
+mod headroom;
 mod losses;
 mod top_ups;
 
@@ -10,6 +11,7 @@ use tallyfern_replica::StateView;
 use tallyfern_wire::channel::ChannelKind;
 use tallyfern_wire::{Amount, PhoneId, Tag};
 
+pub(crate) use self::headroom::Headroom;
 pub(crate) use self::losses::Tenure;
 use self::losses::{LossAccount, Losses};
 use self::top_ups::TopUp;
@@ -29,6 +31,8 @@ pub(crate) struct Loans {
     has_much_unused: bool,
     /// The phones whose channels or fundings have changed since the last block.
     changed: BTreeSet<PhoneId>,
+    /// `None` until this leader has read its cover.
+    headroom: Option<Headroom>,
 }
 
 stored!(Loans: by_phone, total, losses, top_ups);
@@ -46,11 +50,25 @@ impl Loans {
             top_ups,
             has_much_unused: false,
             changed: BTreeSet::new(),
+            headroom: None,
         })
     }
 
     pub fn total(&self) -> Amount {
         self.total.get(()).amount
+    }
+
+    /// How many phones have a loan.
+    pub fn count(&self) -> u64 {
+        self.total.get(()).count
+    }
+
+    pub fn headroom(&self) -> Option<Headroom> {
+        self.headroom
+    }
+
+    pub fn set_headroom(&mut self, headroom: Headroom) {
+        self.headroom = Some(headroom);
     }
 
     pub fn losses(&self) -> &Losses {

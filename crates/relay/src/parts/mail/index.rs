@@ -76,8 +76,8 @@ impl MailIndex {
         self.by_origin.iter().map(|(_, sum)| sum)
     }
 
-    pub fn sum_from(&self, origin: RelayId) -> Amount {
-        self.by_origin.get(origin).amount
+    pub fn tally_from(&self, origin: RelayId) -> Tally {
+        self.by_origin.get(origin)
     }
 
     pub fn len(&self) -> usize {

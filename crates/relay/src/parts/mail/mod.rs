@@ -3,6 +3,7 @@
 mod forecasts;
 mod index;
 mod names;
+mod quotas;
 mod record;
 mod refunded;
 mod stakes;
@@ -22,6 +23,7 @@ use self::forecasts::Forecasts;
 pub(crate) use self::index::summand;
 use self::index::{MailIndex, filed_face};
 pub(crate) use self::names::{LetterName, Mailbox};
+use self::quotas::Quotas;
 pub(crate) use self::record::{LetterRank, Mail, Upstream, last_chance};
 use self::refunded::RefundedLetters;
 use crate::effects::Due;
@@ -43,11 +45,12 @@ pub(crate) struct Mailboxes {
     refunded: RefundedLetters,
     leftovers: Leftovers,
     forecasts: Forecasts,
-    /// The relay's intake at the last block.
+    quotas: Quotas,
+    /// The most that one more letter's stake could have when the cover was last read.
     intake: Amount,
 }
 
-stored!(Mailboxes: table, index, namesakes, set_aside, refunded);
+stored!(Mailboxes: table, index, namesakes, set_aside, refunded, quotas);
 
 impl Mailboxes {
     pub fn load(
@@ -63,8 +66,19 @@ impl Mailboxes {
         let (set_aside, refunded) = (Self::load_set_aside(state)?, RefundedLetters::load(state)?);
         let (leftovers, forecasts, intake) =
             (Leftovers::default(), Forecasts::default(), MAX_AMOUNT);
+        let quotas = Quotas::load(state)?;
         Ok((
-            Self { table, index, namesakes, set_aside, refunded, leftovers, forecasts, intake },
+            Self {
+                table,
+                index,
+                namesakes,
+                set_aside,
+                refunded,
+                leftovers,
+                forecasts,
+                quotas,
+                intake,
+            },
             survey,
         ))
     }
@@ -88,8 +102,16 @@ impl Mailboxes {
         self.index.by_origin()
     }
 
-    pub fn sum_from(&self, origin: RelayId) -> Amount {
-        self.index.sum_from(origin)
+    pub fn tally_from(&self, origin: RelayId) -> Tally {
+        self.index.tally_from(origin)
+    }
+
+    pub fn quotas(&self) -> &Quotas {
+        &self.quotas
+    }
+
+    pub fn quotas_mut(&mut self) -> &mut Quotas {
+        &mut self.quotas
     }
 
     /// By their keys, each with its key.

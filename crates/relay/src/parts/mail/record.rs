@@ -43,7 +43,7 @@ pub(crate) struct Mail {
     pub is_note: bool,
     /// What the relay keeps for its cap and its room, if it is a large one from a peer.
     #[serde(with = "upgrade::added_since_0_7")]
-    pub(super) stake: Amount,
+    pub stake: Amount,
     /// Its key, if that is not its hash.
     #[serde(with = "upgrade::added_since_0_7")]
     pub(super) alias: Option<LetterKey>,

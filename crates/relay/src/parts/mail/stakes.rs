@@ -24,8 +24,9 @@ impl Mailboxes {
     pub fn restake(&mut self, name: impl LetterName, lack: Amount) {
         let Some(mail) = self.get(name) else { return };
         let (amount, old) = (summand(mail.letter.face), mail.stake);
-        let (cap, most) = (Size::bare(amount).cap, self.intake.max(old));
-        let is_kept = (SMALL.cap + 1..=most).contains(&cap);
+        let allowed = self.quotas.awaited(mail.origin).stake;
+        let (cap, most) = (Size::bare(amount).cap, self.intake.max(old).max(allowed));
+        let is_kept = cap > SMALL.cap && (cap <= old || cap + amount <= most);
         let new = if is_kept { stake(amount, lack.min(amount)).min(most) } else { 0 };
         if new != old {
             self.edit(name).stake = new;

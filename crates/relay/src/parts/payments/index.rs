@@ -120,6 +120,10 @@ impl PaymentIndex {
         self.unspent_notes.count(payer)
     }
 
+    pub fn unspent_notes(&self) -> &Lists<PhoneId, PaymentHash> {
+        &self.unspent_notes
+    }
+
     pub fn in_notes(&self) -> Tally {
         self.sums.get(Sum::UnspentNotes)
     }
@@ -145,6 +149,15 @@ impl PaymentIndex {
     pub fn largest(&self, relay: Option<RelayId>) -> Amount {
         let [first, last] = [Amount::MAX, 0].map(|it| Sum::OfSize(relay, Reverse(it)));
         self.sums.range(first..=last).next().map_or(0, largest_in)
+    }
+
+    /// The sum of the undecided payments to `relay` that may be over `amount`, unless a small trunk
+    /// carries them.
+    pub fn held_over(&self, relay: RelayId, amount: Amount) -> Amount {
+        let [first, last] = [Amount::MAX, *class_of(amount).start()]
+            .map(|it| Sum::OfSize(Some(relay), Reverse(it)));
+        let over = self.sums.range(first..=last).filter(|&it| largest_in(it) > amount);
+        over.map(|it| it.amount).sum()
     }
 
     pub fn room_lacking_at(&self, relay: RelayId) -> Tally {

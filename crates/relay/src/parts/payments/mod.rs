@@ -15,6 +15,7 @@ use std::ops::RangeBounds;
 
 use tallyfern_admin::{HeldBand, Tally};
 use tallyfern_replica::StateView;
+use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::payment::Notice;
 use tallyfern_wire::phone::{Ending, Outcome};
@@ -130,6 +131,13 @@ impl Payments {
         self.index.unspent_notes_of(payer)
     }
 
+    /// The amounts of the unspent notes in one of its purses.
+    pub fn notes_in(&self, payer: PhoneId, purse: VerifyKey) -> impl Iterator<Item = Amount> {
+        let notes = self.index.unspent_notes().of(&payer).filter_map(|hash| self.table.get(hash));
+        let is_in = move |it: &&Payment| it.unspent_note().is_some_and(|it| it.purse == purse);
+        notes.filter(is_in).map(|it| it.face.amount)
+    }
+
     /// Whether its payments go behind others in outboxes and mailboxes.
     pub fn is_crowded(&self, payer: &PhoneId) -> bool {
         self.count_of(payer) - self.unspent_notes_of(payer) >= CROWD
@@ -156,6 +164,10 @@ impl Payments {
 
     pub fn largest_note(&self) -> Amount {
         self.index.largest(None)
+    }
+
+    pub fn held_over(&self, relay: RelayId, amount: Amount) -> Amount {
+        self.index.held_over(relay, amount)
     }
 
     pub fn in_notes_bound_at(&self, relay: RelayId) -> Amount {

@@ -4,7 +4,7 @@ use tallyfern_admin::Tally;
 use tallyfern_replica::StateView;
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::peer::Statement;
-use tallyfern_wire::{Height, RelayId};
+use tallyfern_wire::{Amount, Height, RelayId};
 
 use crate::store::{LoadError, Prefix, Table, stored};
 
@@ -20,7 +20,7 @@ impl Statements {
         Ok(Self { table: Table::load(state, Prefix::Statements)? })
     }
 
-    /// A peer of 0.7.0 states nothing.
+    /// `None` until the first link to that peer.
     pub fn of(&self, relay: RelayId) -> Option<Statement> {
         self.table.get(&relay).map(|it| it.0)
     }
@@ -29,11 +29,15 @@ impl Statements {
         self.table.insert(relay, (statement, height));
     }
 
-    /// For each peer, the notes that this relay's phones may have accepted. Those of a peer that
-    /// has gone for good expire.
+    /// For each peer, the notes that this relay's phones may have accepted.
     pub fn notes(&self, height: Height) -> impl Iterator<Item = Tally> {
-        let all = self.table.range(..);
-        let live = all.filter(move |(it, at)| it.notes > 0 && height <= at + 2 * MAX_EXPIRY_BLOCKS);
-        live.map(|(it, _)| Tally::one(it.notes))
+        let all = self.table.iter().map(move |(&relay, _)| self.notes_of(relay, height));
+        all.filter(|&it| it > 0).map(Tally::one)
+    }
+
+    /// Those of a peer that has gone for good expire.
+    pub fn notes_of(&self, relay: RelayId, height: Height) -> Amount {
+        let live = self.table.get(&relay).filter(|(_, at)| height <= at + 2 * MAX_EXPIRY_BLOCKS);
+        live.map_or(0, |(it, _)| it.notes)
     }
 }

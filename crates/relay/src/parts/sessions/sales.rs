@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::phone::Extent;
+use tallyfern_wire::phone::{Extent, Goods};
 use tallyfern_wire::{Amount, Height, PaymentHash, RelayId};
 
 use super::letters::{Attempt, Letters};
@@ -14,6 +14,7 @@ pub(crate) struct Sale {
     /// Never empty. They have one expiry, unless the sale is lacking.
     notes: Vec<Face>,
     extent: Extent,
+    goods: Goods,
 }
 
 impl Sale {
@@ -23,6 +24,10 @@ impl Sale {
 
     pub fn amount(&self) -> Amount {
         self.notes.iter().map(|it| it.amount).fold(0, Amount::saturating_add)
+    }
+
+    pub fn is_accepted(&self) -> bool {
+        self.goods == Goods::Given
     }
 
     pub fn is_lacking(&self) -> bool {
@@ -38,7 +43,7 @@ pub(super) struct Sales {
 }
 
 impl Sales {
-    pub fn name(&mut self, mut notes: Vec<Face>, extent: Extent) {
+    pub fn name(&mut self, mut notes: Vec<Face>, extent: Extent, goods: Goods) {
         notes.iter().for_each(|it| self.forget(&it.hash));
         let Some(&first) = notes.first() else { return };
         let number = self.by_number.last_key_value().map_or(0, |(last, _)| last + 1);
@@ -46,7 +51,7 @@ impl Sales {
             (extent == Extent::Lacking || it.expiry == first.expiry)
                 && self.numbers.insert(it.hash, number).is_none()
         });
-        self.by_number.insert(number, Sale { notes, extent });
+        self.by_number.insert(number, Sale { notes, extent, goods });
     }
 
     pub fn of(&self, hash: &PaymentHash) -> Option<&Sale> {
@@ -77,7 +82,7 @@ impl Letters {
     }
 
     pub fn keep_together(&mut self, notes: Vec<Face>) {
-        self.sales.name(notes, Extent::Whole);
+        self.sales.name(notes, Extent::Whole, Goods::Kept);
     }
 
     pub fn notes(&self) -> Vec<Face> {

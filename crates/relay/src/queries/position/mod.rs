@@ -5,43 +5,80 @@ mod trunks;
 
 use bitcoin::TxIn;
 use tallyfern_channel::Channel;
+use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::{Amount, RelayId, Tag};
 
 use crate::borrows::PositionQuery;
 use crate::parts::channels::ChannelRecord;
-use crate::parts::peers::Trunk;
-use crate::plan::{ALWAYS_ON_TRUNKS, Cover, Duties};
+use crate::parts::peers::{Trunk, in_flight_cap};
+use crate::plan::{ALWAYS_ON_TRUNKS, Cover, Duties, Outflow, Size};
 
 impl PositionQuery<'_> {
+    /// It reads every trunk. For a single payment, take the `Headroom`.
     pub fn cover(&self) -> Cover {
-        let (own, peers) = (self.settings.id, || self.settings.other_relays());
-        let (mut all, mut pinned, mut small) = (self.utxos.funds(), 0, 0);
-        for (own, stuck) in peers().map(|relay| self.own_on_trunks(relay)) {
-            (all, pinned, small) = (all + own, pinned + stuck, small + ALWAYS_ON_TRUNKS);
-        }
+        let peers = || self.settings.other_relays();
+        let sum = |of: &dyn Fn(RelayId) -> Amount| peers().map(of).fold(0, Amount::saturating_add);
+        let all = self.utxos.funds() + sum(&|it| self.own_on_trunks(it));
         // A relay with still less has trunks with few of its peers.
-        let means = all - small.min(all / 2);
-        let for_peers: Amount = peers().map(|it| self.unlocked_for(it)).sum();
-        let lacking = self.payments.room_lacking_at(own);
+        let means = all - sum(&|_| ALWAYS_ON_TRUNKS).min(all / 2);
+        let coins = self.utxos.funds() + sum(&|it| self.own_in_closes(it));
+        let lacking = self.payments.room_lacking_at(self.settings.id);
         Cover {
             means,
-            pinned: pinned.min(means),
-            held: for_peers + self.payments.in_notes().amount,
-            largest_held: peers()
-                .map(|it| self.payments.largest_held_for(it))
-                .fold(self.payments.largest_note(), Amount::max),
+            coins: coins.saturating_sub(sum(&|it| self.staked(it))),
+            for_trunks: sum(&|it| self.outflow(it, 0).cost()) + self.outflow_in_notes(0).cost(),
             room: lacking.amount,
-            roomless: lacking.count,
+            letters: sum(&|it| self.kept_for_letters(it)),
             // No money is kept for a letter that all of it could not deliver.
-            largest_stake: self.mail.stakes().find(|&it| it <= means).unwrap_or(0),
-            letters: peers().map(|it| self.mail.sum_from(it)).fold(0, Amount::saturating_add),
+            largest_stake: (self.mail.stakes().find(|&it| it <= means).unwrap_or(0))
+                .max(self.mail.quotas().largest_awaited_stake()),
+            roomless: lacking.count + sum(&|it| self.mail.tally_from(it).count),
+            phones: self.loans.count(),
+            peers: peers().count() as u64,
         }
     }
 
-    /// A lock's amount has left the relay's balance already.
-    fn unlocked_for(&self, relay: RelayId) -> Amount {
+    /// With one `more` payment.
+    pub fn outflow(&self, relay: RelayId, more: Amount) -> Outflow {
         let trunks = self.peers.trunks(relay).iter();
-        self.payments.held_for(relay).saturating_sub(trunks.map(|it| it.1.offered_amount()).sum())
+        // A lock's amount has left the relay's balance already.
+        let locked: Amount = trunks.map(|(_, it)| it.offered_amount()).sum();
+        let largest = self.payments.largest_held_for(relay).max(more);
+        let (mut spare, mut spare_for_largest, mut most_carried) = (0, 0, 0);
+        for (.., channel) in self.lasting_trunks(relay) {
+            let sends = Trunk::spare(channel, channel.side());
+            let carried = Size::most_under(in_flight_cap(channel)).min(sends);
+            (spare, most_carried) = (spare + sends, carried.max(most_carried));
+            if carried >= largest {
+                spare_for_largest = sends.max(spare_for_largest);
+            }
+        }
+        Outflow {
+            held: self.payments.held_for(relay).saturating_sub(locked) + more,
+            oversize: self.payments.held_over(relay, most_carried)
+                + if more > most_carried { more } else { 0 },
+            largest,
+            spare,
+            spare_for_largest,
+        }
+    }
+
+    /// With one `more` note.
+    pub fn outflow_in_notes(&self, more: Amount) -> Outflow {
+        let (held, largest) = (self.payments.in_notes().amount, self.payments.largest_note());
+        Outflow::with_no_trunk(held + more, largest.max(more))
+    }
+
+    /// With those that are on their way, and the peer's notes that this relay's phones may have accepted.
+    pub fn letters_from(&self, relay: RelayId) -> Amount {
+        let notes = self.payments.statements().notes_of(relay, self.chain.height());
+        let all =
+            [self.mail.tally_from(relay).amount, self.mail.quotas().awaited(relay).amount, notes];
+        all.into_iter().fold(0, Amount::saturating_add).min(MAX_AMOUNT)
+    }
+
+    pub fn kept_for_letters(&self, relay: RelayId) -> Amount {
+        self.letters_from(relay).min(self.mail.quotas().of(relay))
     }
 
     /// What a withdrawal must leave in coins. It is more than the cover needs.
@@ -77,12 +114,18 @@ impl PositionQuery<'_> {
         self.counted_trunks(relay).map(|(_, channel)| Trunk::spare(channel, channel.side())).sum()
     }
 
-    /// What it would have back from them, and from those of them that are pinned.
-    fn own_on_trunks(&self, relay: RelayId) -> (Amount, Amount) {
-        self.counted_trunks(relay).fold((0, 0), |(all, pinned), (trunk, channel)| {
-            let own = Trunk::own(channel);
-            (all + own, pinned + if trunk.is_pinned() { own } else { 0 })
-        })
+    /// What it would have back from them.
+    fn own_on_trunks(&self, relay: RelayId) -> Amount {
+        self.counted_trunks(relay).map(|(_, channel)| Trunk::own(channel)).sum()
+    }
+
+    /// The part of that in retired trunks that no lock pins.
+    fn own_in_closes(&self, relay: RelayId) -> Amount {
+        let is_closing = |(trunk, channel): &(&Trunk, &Channel)| {
+            self.channels.agreed_payout(&channel.terms().tag()).is_some()
+                || (trunk.is_retiring() && !trunk.is_pinned())
+        };
+        self.counted_trunks(relay).filter(is_closing).map(|(_, it)| Trunk::own(it)).sum()
     }
 
     /// Until a funding confirms, its coins count as the pool's.

@@ -30,7 +30,7 @@ impl PositionQuery<'_> {
     }
 
     /// Until a funding confirms, its coins count as the pool's.
-    fn staked(&self, relay: RelayId) -> Amount {
+    pub(super) fn staked(&self, relay: RelayId) -> Amount {
         let is_unconfirmed = |tag| self.channels.funding(&tag).is_some_and(|it| it.spent.is_none());
         let signed = self.lasting_trunks(relay).filter(|(tag, ..)| is_unconfirmed(*tag));
         self.peers.opening(relay).staked() + signed.map(|(.., it)| Trunk::own(it)).sum::<Amount>()
@@ -45,6 +45,7 @@ impl PositionQuery<'_> {
             // What is held for a retired relay's phones waits for them to move.
             need: debts.map(|it| it.face.amount).sum::<Amount>()
                 + if has_ended(relay) { 0 } else { held },
+            outflow: self.outflow(relay, 0),
             mean_payment: self.payments.mean_held_for(relay),
             sent_lately: trunks.sent_lately(height),
             refused: trunks.refused(height),
@@ -77,7 +78,6 @@ impl PositionQuery<'_> {
             room: if trunk.has_clash(self.chain.height()) { 0 } else { trunk.room(channel) },
             own: Trunk::own(channel),
             has_locks: trunk.has_locks(channel),
-            is_pinned: trunk.is_pinned(),
             is_jammed: trunk.is_jammed(channel),
             is_outdated: channel.terms().kind.is_outdated_trunk(),
             is_open: record.is_open(),

@@ -1,5 +1,6 @@
 //! A payment is saved just if both relays' money covers it, beside all that they have saved.
 
+mod failovers;
 mod misjudged;
 mod top_ups;
 
@@ -7,7 +8,8 @@ use tallyfern_sim::{Shape, World};
 use tallyfern_wire::Amount;
 
 use super::scene::{
-    collect, fund, offer, pay, run_blocks, shape, vanish_in_mid_claim, withdraw_all,
+    PROMISE_MS, collect, collect_within, fill, fund, offer, pay, run_blocks, shape,
+    vanish_in_mid_claim, withdraw_all,
 };
 use crate::visit;
 
@@ -76,7 +78,7 @@ fn a_poor_relays_payee_that_has_the_room_is_paid_more_than_that_relay_owns() {
 fn a_peers_payments_are_saved_only_as_far_as_their_payee_can_get_room() {
     let mut world = rich_and_poor(3_000_000);
     let saved = offer(&mut world, 0, 1, &[100_000; 60]);
-    assert!((2_000_000..3_500_000).contains(&saved), "{saved} is saved");
+    assert!((1_300_000..3_500_000).contains(&saved), "{saved} is saved");
     collect(&mut world, 1, saved);
 }
 
@@ -104,23 +106,38 @@ fn money_on_a_trunk_that_a_lock_pins_makes_no_room() {
 }
 
 #[test]
-#[should_panic(expected = "is not paid 1500000 of 1500000 at all")]
 fn a_lock_that_pins_a_trunk_strands_no_payment_that_was_saved_before() {
-    let [alice, sleeper, stray] = [0, 1, 3];
-    let mut world = rich_and_poor(5_800_000);
-    assert_eq!(offer(&mut world, alice, sleeper, &[1_500_000]), 1_500_000);
-    run_blocks(&mut world, 10);
-    offer(&mut world, alice, stray, &[100]);
-    vanish_in_mid_claim(&mut world, stray);
-    collect(&mut world, sleeper, 1_500_000);
+    let [alice, sleeper, bob, stray, carol] = [0, 1, 2, 3, 5];
+    // From a peer, to a peer, and between two of the poor relay's phones.
+    for (payer, payee) in [(alice, sleeper), (carol, bob), (carol, sleeper)] {
+        for blocks in [0, 10] {
+            let mut world = rich_and_poor(5_800_000);
+            assert_eq!(offer(&mut world, alice, stray, &[100]), 100);
+            let saved =
+                offer(&mut world, payer, payee, &[1_500_000]) + fill(&mut world, payer, payee);
+            assert!(saved > 500_000, "{saved} is saved");
+            run_blocks(&mut world, blocks);
+            vanish_in_mid_claim(&mut world, stray);
+            collect(&mut world, payee, saved);
+        }
+    }
 }
 
 #[test]
 fn a_peer_hears_at_once_that_a_payment_has_taken_what_was_stated() {
     let mut world = rich_and_poor(10_000_000);
     // Both are offered within one block.
-    assert_eq!(offer(&mut world, 3, 5, &[9_500_000]), 9_500_000);
+    assert_eq!(offer(&mut world, 3, 5, &[6_000_000]), 6_000_000);
     assert_eq!(offer(&mut world, 0, 1, &[1_000_000]), 0);
+}
+
+#[test]
+fn a_relay_that_has_rejected_a_payment_takes_its_idle_trunks_back_for_it() {
+    let mut world = World::new(shape(2, 6, 10_000_000));
+    run_blocks(&mut world, 20);
+    assert_eq!(offer(&mut world, 3, 5, &[7_800_000]), 0);
+    run_blocks(&mut world, 15);
+    pay(&mut world, 3, 5, &[7_800_000]);
 }
 
 #[test]
@@ -136,15 +153,17 @@ fn a_relay_that_is_full_still_makes_room_for_many_small_letters_at_once() {
 }
 
 #[test]
-fn payments_that_each_fit_a_statement_are_saved_while_the_payees_relay_is_down() {
-    let mut world = rich_and_poor(3_000_000);
-    world.kill_relay(1);
-    for payee in [1, 3, 5] {
-        assert_eq!(offer(&mut world, 0, payee, &[100_000; 10]), 1_000_000);
-    }
-    world.start_relay(1);
+fn while_the_payees_relay_is_down_its_peers_save_most_of_what_it_can_deliver() {
+    let mut world = World::new(shape(3, 9, 5_000_000));
+    (0..2).for_each(|relay| fund(&mut world, relay, [200_000_000]));
+    run_blocks(&mut world, 20);
+    world.kill_relay(2);
+    let saved =
+        [(0, 2), (1, 5)].map(|(from, to)| (to, offer(&mut world, from, to, &[100_000; 40])));
+    assert!(saved.iter().all(|&(_, amount)| amount >= 1_000_000), "{saved:?} is saved");
+    world.start_relay(2);
     run_blocks(&mut world, 5);
-    [1, 3, 5].into_iter().for_each(|payee| collect(&mut world, payee, 1_000_000));
+    saved.into_iter().for_each(|(payee, amount)| collect(&mut world, payee, amount));
 }
 
 #[test]
@@ -189,6 +208,7 @@ fn later_payments_leave_the_cap_and_the_room_that_a_sleepers_letter_needs() {
 fn a_withdrawal_leaves_a_traders_relay_enough_for_the_notes_that_she_has_accepted() {
     let [buyer, trader] = [0, 1];
     let mut world = World::new(Shape { phone_balance: 5_000_000, ..shape(2, 2, 20_000_000) });
+    fund(&mut world, 0, [30_000_000]);
     run_blocks(&mut world, 10);
     world.keep_purse(buyer, 3_000_000, 100_000, Some(trader)).unwrap();
     visit(&mut world, buyer);

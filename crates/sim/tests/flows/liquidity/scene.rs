@@ -59,6 +59,28 @@ pub fn offer(world: &mut World, from: usize, to: usize, amounts: &[Amount]) -> A
     orders.into_iter().filter(|it| is_saved(it.0)).map(|it| it.1).sum()
 }
 
+/// Offers ever smaller payments, and gives the sum that is saved.
+pub fn fill(world: &mut World, payer: usize, payee: usize) -> Amount {
+    offer(world, payer, payee, &Vec::from_iter((10..24).rev().map(|bits| 1 << bits)))
+}
+
+/// After a rejection, once the relays have had time to take their idle trunks' money back.
+#[track_caller]
+pub fn offer_again(world: &mut World, from: usize, to: usize, amounts: &[Amount]) {
+    let mut rest = amounts;
+    for _ in 0..2 {
+        let mut saved = offer(world, from, to, rest);
+        while let Some(left) = rest.first().and_then(|&it| saved.checked_sub(it)) {
+            (saved, rest) = (left, &rest[1..]);
+        }
+        if rest.is_empty() {
+            return;
+        }
+        run_blocks(world, 15);
+    }
+    panic!("{} payments are rejected twice", rest.len());
+}
+
 pub fn received(world: &World, phone: usize) -> Amount {
     let amount = |it: &Event| if let Event::Received { amount, .. } = it { *amount } else { 0 };
     world.events(phone).map(amount).sum()

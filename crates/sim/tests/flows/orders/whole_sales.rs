@@ -6,6 +6,7 @@ use tallyfern_wire::Amount;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 
 use super::{FAR, NEAR, TRADER};
+use crate::liquidity::scene::{fund, received, run_blocks};
 use crate::{LONG, run_until_dropped, visit};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -29,7 +30,22 @@ struct Market {
 impl Market {
     /// Each buyer pays these prices, from purses with one expiry.
     fn new(shape: Shape, kind: Kind, buyers: &[usize], prices: &[Amount]) -> Self {
-        let (mut world, mut sales) = (World::new(Shape { phones: 8, ..shape }), Vec::new());
+        Self::in_world(World::new(Shape { phones: 8, ..shape }), kind, buyers, prices)
+    }
+
+    /// The buyer's relay is rich, and so backs an open purse that the trader's cannot carry.
+    fn at_a_poor_relay(shape: Shape, kind: Kind, price: Amount) -> Self {
+        let mut world = World::new(Shape { phones: 8, ..shape });
+        fund(&mut world, 0, [1000 * PURSE]);
+        run_blocks(&mut world, 10);
+        let market = Self::in_world(world, kind, &[FAR], &[price]);
+        assert_eq!(market.sales[0].1, price);
+        market
+    }
+
+    /// If a relay backs only a part of a purse, the price is all of that.
+    fn in_world(mut world: World, kind: Kind, buyers: &[usize], prices: &[Amount]) -> Self {
+        let mut sales = Vec::new();
         world.with_wallet(TRADER, |wallet| wallet.set_note_cap(Amount::MAX)).unwrap();
         for &buyer in buyers {
             let wish = PurseWish { blocks: 400, ..PurseWish::of(PURSE) };
@@ -39,7 +55,8 @@ impl Market {
         let key = world.env.shape.seed_of(Party::Phone(TRADER)).payment_key();
         for &buyer in buyers {
             visit(&mut world, buyer);
-            for &price in prices {
+            let purse = world.wallet(buyer).purses().iter().flat_map(|it| &it.notes).sum();
+            for price in prices.iter().map(|&it| it.min(purse)).filter(|&it| it > 0) {
                 let code = match kind {
                     Kind::Unasked => world.pay_from_purse(buyer, TRADER, price),
                     _ => world.pay_order_from_purse((buyer, TRADER), (sales.len() as u64, price)),
@@ -177,23 +194,54 @@ fn a_sale_is_paid_however_little_its_trunk_or_its_relays_can_carry() {
     let poor = [225_000, 625_000, 1_500_000].map(Some).into_iter().flat_map(|relay_funds| {
         [0, PURSE].map(|phone_room| Shape { relay_funds, phone_room, ..Shape::default() })
     });
+    let is_paid = |Market { mut world, sales }| {
+        let all = crate::BALANCE + sales.iter().map(|(_, price)| price).sum::<Amount>();
+        world.wake(TRADER);
+        world.run_until(30_000, |it| it.wallet(TRADER).balance().spendable == all)
+    };
     for (case, shape) in small_trunks.into_iter().chain(poor).enumerate() {
         for price in [PURSE, 61_237] {
-            let Market { mut world, .. } =
-                Market::new(shape.clone(), Kind::Accepted, &[FAR], &[price]);
-            world.wake(TRADER);
-            let is_paid =
-                |it: &World| it.wallet(TRADER).balance().spendable == crate::BALANCE + price;
-            assert!(world.run_until(30_000, is_paid), "{price} in case {case}");
+            let market = Market::new(shape.clone(), Kind::Accepted, &[FAR], &[price]);
+            assert!(is_paid(market), "{price} in case {case}");
+            if shape.relay_funds.is_some() {
+                let market = Market::at_a_poor_relay(shape.clone(), Kind::Accepted, price);
+                assert!(is_paid(market), "{price} from a rich relay in case {case}");
+            }
         }
     }
 }
 
 #[test]
-#[should_panic = "of 100000 is claimed"]
-fn a_sale_that_no_trunk_could_carry_is_claimed_whole() {
-    let shape = Shape { trunk_balance: 8 * PURSE, ..Shape::default() };
-    Market::new(shape, Kind::Accepted, &[FAR], &[PURSE]).collect(30_000, "too large");
+fn a_purse_is_backed_only_as_far_as_its_sale_is_claimed_whole() {
+    let small_trunks = Shape { trunk_balance: 8 * PURSE, ..Shape::default() };
+    let poor = Shape { relay_funds: Some(5 * PURSE), phone_room: 0, ..Shape::default() };
+    for (shape, kind) in [(small_trunks, Kind::Accepted), (poor, Kind::Order)] {
+        let market = Market::new(shape, kind, &[FAR], &[PURSE]);
+        assert!((PURSE / 10..PURSE).contains(&market.sales[0].1), "{:?}", market.sales);
+        market.collect(30_000, kind);
+    }
+}
+
+fn too_poor_for_a_purse() -> Shape {
+    Shape { relay_funds: Some(225_000), phone_room: 0, ..Shape::default() }
+}
+
+#[test]
+fn a_sale_that_was_not_accepted_is_never_claimed_in_part() {
+    for kind in [Kind::Order, Kind::Unasked] {
+        let mut market = Market::at_a_poor_relay(too_poor_for_a_purse(), kind, PURSE);
+        market.collects_within(60_000, &format!("{kind:?}"));
+    }
+}
+
+#[test]
+fn a_restored_trader_collects_a_sale_that_is_too_large_as_if_she_had_accepted_it() {
+    let Market { mut world, .. } =
+        Market::at_a_poor_relay(too_poor_for_a_purse(), Kind::Accepted, PURSE);
+    visit(&mut world, FAR);
+    world.restore_from_seed(TRADER);
+    world.wake(TRADER);
+    assert!(world.run_until(300_000, |it| received(it, TRADER) == PURSE));
 }
 
 fn collect_a_whole_purse_in_wakes_of(ms: u64, kind: Kind) {

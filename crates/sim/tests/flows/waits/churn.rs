@@ -29,7 +29,6 @@ fn longest_wait_ms(relay_funds: u64, mix: usize) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "a payee waits")]
 fn three_tight_relays_pay_a_backlog_between_them_within_30_seconds() {
     for relay_funds in [2_000_000, 2_500_000, 3_000_000, 4_000_000] {
         for mix in 0..6 {

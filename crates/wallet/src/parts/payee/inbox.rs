@@ -9,7 +9,7 @@ use tallyfern_wire::PaymentHash;
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::limits::MAX_ANNOUNCED_LETTERS;
 use tallyfern_wire::payment::{Face, Letter, Note, PaymentSecret};
-use tallyfern_wire::phone::{Extent, Release, ToRelay};
+use tallyfern_wire::phone::{Extent, Goods, Release, ToRelay};
 use tallyfern_wire::sale::Bill;
 
 use crate::invariants::{Broken, holds};
@@ -69,7 +69,7 @@ pub(crate) struct Inbox {
     new: Vec<PaymentHash>,
     has_declined: bool,
     /// As what the relay has last been told of each.
-    named: BTreeMap<PaymentHash, Extent>,
+    named: BTreeMap<PaymentHash, (Extent, Goods)>,
     /// The relay has letters that it has yet to show.
     has_more: bool,
     /// It shows those in the places of notes that the phone keeps waiting.

@@ -18,7 +18,8 @@ const TRUNK_PART: Amount = 8;
 impl ClaimLettersHandler<'_> {
     pub(super) fn tend_sales(&mut self, connection: ConnectionId) {
         let letters = self.sessions[&connection].letters();
-        let too_large = letters.sales().filter(|it| self.is_too_large(connection, it));
+        let too_large =
+            letters.sales().filter(|it| it.is_accepted() && self.is_too_large(connection, it));
         for face in Vec::from_iter(too_large.flat_map(Sale::notes).copied()) {
             self.sessions[&connection].letters_mut().take_out_of_sale(&face.hash);
         }
@@ -69,8 +70,8 @@ impl ClaimLettersHandler<'_> {
         }
     }
 
-    /// Whether no one payment of its amount could be delivered. Its notes then go by themselves, as
-    /// each has been saved, and the payee may have given goods for them.
+    /// Whether no one payment of its amount could be delivered. If its payee has given goods for it,
+    /// its notes then go by themselves, as a part is better than nothing.
     fn is_too_large(&self, connection: ConnectionId, sale: &Sale) -> bool {
         let (session, amount) = (&self.sessions[&connection], sale.amount());
         let room = session.room_to_claim(self.channels, self.recent);

@@ -3,7 +3,6 @@
 use super::*;
 
 #[test]
-#[should_panic(expected = "of 6000000 until")]
 fn no_more_is_saved_while_the_payees_relay_is_down_than_it_can_deliver() {
     let mut world = rich_and_poor(3_000_000);
     world.kill_relay(1);

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use tallyfern_channel::Violation;
+use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::payment::Letter;
 
 use crate::borrows::ClaimLettersHandler;
@@ -45,8 +46,17 @@ impl ClaimLettersHandler<'_> {
         let is_cancelled = home.claims == Claims::Refused;
         let locked = if is_cancelled { &[][..] } else { &home.channel.newest_state().claims };
         let accepted = self.sales().accepted_sales();
+        // A payer's reckoning of the height may run a little ahead.
+        let life = MAX_EXPIRY_BLOCKS + self.directory.margins.cutoff_blocks();
+        let restored_at =
+            (self.recovery.generation > 0).then(|| self.recovery.generations_height());
+        let forgotten_until = restored_at.map_or(0, |it| it.saturating_add(life));
         let session = self.link.talk();
-        session.inbox.name_sales(accepted, locked).iter().for_each(|it| session.say_wrapped(it));
+        session
+            .inbox
+            .name_sales(accepted, forgotten_until, locked)
+            .iter()
+            .for_each(|it| session.say_wrapped(it));
     }
 
     /// Only while towers answer, as a claim that they cannot guard would tie up the relays.

@@ -5,7 +5,7 @@ use tallyfern_wire::crypto::{DhKey, SignKey};
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::payment::{Face, PaymentSecret};
-use tallyfern_wire::purse::{MAX_PURSES, NoteSecret, PurseName, SPEND_KEPT_BLOCKS};
+use tallyfern_wire::purse::{MAX_NOTES, MAX_PURSES, NoteSecret, PurseName, SPEND_KEPT_BLOCKS};
 
 use crate::borrows::PurseHandler;
 use crate::io::Event;
@@ -47,8 +47,10 @@ impl PurseHandler<'_> {
             secret.ok_or(PayError::Keys)?;
         }
         let others = self.purses.wishes.iter().filter(|it| !is_same_payee(it.payee, wish.payee));
-        require(others.count() < MAX_PURSES, PurseError::TooManyPurses)?;
+        require(others.clone().count() < MAX_PURSES, PurseError::TooManyPurses)?;
         let amounts = wish.amounts().ok_or(PurseError::TooManyNotes)?;
+        let kept = others.filter_map(PurseWish::amounts).map(|it| it.len()).sum::<usize>();
+        require(kept + amounts.len() <= MAX_NOTES, PurseError::TooManyNotesInAll(kept))?;
         let needed = amounts.iter().map(|&it| it.saturating_add(self.payments().fee(it)));
         let needed = needed.fold(0, u64::saturating_add);
         // Open notes are handed back, and so pay for those that replace them.

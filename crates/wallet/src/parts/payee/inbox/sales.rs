@@ -2,19 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallyfern_wire::PaymentHash;
 use tallyfern_wire::channel::ClaimLock;
-use tallyfern_wire::phone::{Extent, ToRelay};
+use tallyfern_wire::phone::{Extent, Goods, ToRelay};
 use tallyfern_wire::purse::MAX_PURSE_NOTES;
+use tallyfern_wire::{Height, PaymentHash};
 
 use super::Inbox;
 
 /// The notes of a sale that have been shown.
 type Sale = (Vec<PaymentHash>, Extent);
+type NamedSale = (Vec<PaymentHash>, (Extent, Goods));
 
 impl Inbox {
     /// `accepted` are the sales that the phone knows from their codes. Their buyers cannot add to those.
-    fn sales(&self, mut accepted: Vec<Sale>) -> Vec<Sale> {
+    /// A lost phone may have accepted any note that expires by `forgotten_until`.
+    fn sales(&self, accepted: Vec<Sale>, forgotten_until: Height) -> Vec<NamedSale> {
         let known = BTreeSet::from_iter(accepted.iter().flat_map(|(notes, _)| notes.clone()));
         let mut others = BTreeMap::new();
         for (hash, letter) in &self.letters {
@@ -24,17 +26,25 @@ impl Inbox {
             {
                 // An order's notes wait until they add up to its price.
                 let is_whole = !letter.is_note() || letter.bill().is_some();
-                let new = (Vec::new(), if is_whole { Extent::Whole } else { Extent::Unknown });
+                let extent = if is_whole { Extent::Whole } else { Extent::Unknown };
+                let is_forgotten = letter.face.expiry <= forgotten_until;
+                let new =
+                    (Vec::new(), (extent, if is_forgotten { Goods::Given } else { Goods::Kept }));
                 others.entry((letter.sale(), letter.face.expiry)).or_insert(new).0.push(*hash);
             }
         }
-        accepted.extend(others.into_values());
-        accepted
+        let accepted = accepted.into_iter().map(|(notes, extent)| (notes, (extent, Goods::Given)));
+        accepted.chain(others.into_values()).collect()
     }
 
     /// What the relay has yet to hear. Those that are `locked` are named if their lock is cancelled.
     #[must_use]
-    pub fn name_sales(&mut self, accepted: Vec<Sale>, locked: &[ClaimLock]) -> Vec<ToRelay> {
+    pub fn name_sales(
+        &mut self,
+        accepted: Vec<Sale>,
+        forgotten_until: Height,
+        locked: &[ClaimLock],
+    ) -> Vec<ToRelay> {
         if accepted.is_empty()
             && self.named.is_empty()
             && !self.letters.values().any(|it| it.is_note())
@@ -42,28 +52,27 @@ impl Inbox {
             return Vec::new();
         }
         let locked = BTreeSet::from_iter(locked.iter().flat_map(|it| &it.hashes));
-        let mut sales = self.sales(accepted);
+        let mut sales = self.sales(accepted, forgotten_until);
         // They would hide other letters, or pass for unread.
-        if self.has_more || sales.iter().any(|(_, extent)| *extent == Extent::Unknown) {
+        if self.has_more || sales.iter().any(|(_, (extent, _))| *extent == Extent::Unknown) {
             let in_sales = BTreeSet::from_iter(sales.iter().flat_map(|(notes, _)| notes));
             let waiting = self.waiting.iter().chain(self.early.keys());
             sales.push((
                 waiting.filter(|it| !in_sales.contains(it)).copied().collect(),
-                Extent::Lacking,
+                (Extent::Lacking, Goods::Kept),
             ));
         }
-        for (notes, extent) in &mut sales {
-            let still_lacks =
-                |it: &_| *extent == Extent::Lacking && self.named.get(it) == Some(extent);
-            notes.retain(|it| !locked.contains(it) && !still_lacks(it));
+        for (notes, (extent, _)) in &mut sales {
+            let lacked = |it: &_| self.named.get(it).is_some_and(|it| it.0 == Extent::Lacking);
+            notes.retain(|it| !(locked.contains(it) || *extent == Extent::Lacking && lacked(it)));
         }
-        sales.retain(|(notes, extent)| notes.iter().any(|it| self.named.get(it) != Some(extent)));
+        sales.retain(|(notes, name)| notes.iter().any(|it| self.named.get(it) != Some(name)));
         let mut messages = Vec::new();
-        for (notes, extent) in sales {
-            self.named.extend(notes.iter().map(|&it| (it, extent)));
+        for (notes, (extent, goods)) in sales {
+            self.named.extend(notes.iter().map(|&it| (it, (extent, goods))));
             // Anybody can call any number of payments one sale.
             let lists = notes.chunks(MAX_PURSE_NOTES);
-            messages.extend(lists.map(|it| ToRelay::Together(it.into(), extent)));
+            messages.extend(lists.map(|it| ToRelay::Together(it.into(), extent, goods)));
         }
         messages
     }
