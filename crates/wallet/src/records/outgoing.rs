@@ -243,11 +243,15 @@ impl Outgoing {
     pub(crate) fn check(&self) -> Result<(), Broken> {
         let ending = self.outcome.map(|outcome| outcome.ending);
         holds(ending.is_none_or(|it| it.hash() == self.face.hash), "an outcome is its payment's")?;
+        let is_proved = self.delivery().is_some();
         holds(
-            self.stage == OutgoingStage::Saved
-                || matches!(self.stage, OutgoingStage::Delivered { .. })
-                    == self.delivery().is_some(),
-            "a payment ends as delivered exactly when its preimage is known",
+            match self.stage {
+                OutgoingStage::Saved => true,
+                // A short page of the diary has no preimages.
+                OutgoingStage::Delivered { .. } => is_proved || ending.is_none(),
+                _ => !is_proved,
+            },
+            "a payment whose preimage is known ends as delivered, and that has no other outcome",
         )?;
         holds(
             !matches!(self.stage, OutgoingStage::Refunded { .. })

@@ -19,8 +19,6 @@ use crate::timing::{MAX_ROUND_TRIP_MS, SESSION_PATIENCE_MS};
 
 /// A page holds up what follows it, so on a slow link it takes about a second.
 const SLOW_PAGE_BYTES: usize = 990;
-/// So many entries take a slow link several pages, one after the other.
-const SLOW_BACKLOG: usize = 64;
 
 impl WritePagesHandler<'_> {
     fn diary_groups(&mut self) -> Vec<GroupId> {
@@ -32,12 +30,8 @@ impl WritePagesHandler<'_> {
         self.send_what_is_due(is_unsaved);
         // A read-only file writes no more pages, and no restore goes by what it has shown.
         let is_stored = self.backups().keeps_diary() && self.diary.writer.has_stored_news();
-        // Promise 3: a slow link cannot carry the pages of a long backlog in time.
-        let is_swamped = self.diary.writer.unwritten_entries() >= SLOW_BACKLOG
-            && self.link.slow_round_trip_ms().is_some()
-            && self.backups().is_link_needed();
-        if is_stored || is_swamped || self.ownership.read_only().is_some() {
-            self.end_payment().show_heard_deliveries();
+        if is_stored || self.ownership.read_only().is_some() {
+            self.end_payment().show_heard_deliveries(|_| true);
         }
         self.say_last_words();
     }
@@ -116,8 +110,32 @@ impl WritePagesHandler<'_> {
         if session.is_none() && !route.is_direct() {
             due_ms = due_ms.max(courier.wait_for_session(now_ms) + patience_ms);
         }
-        if !self.backups().is_link_needed() && self.effects.is_due(self.context, due_ms) {
+        self.seal_short_page();
+        let (is_free, short) = (!self.backups().is_link_needed(), self.diary.writer.short_page());
+        if !(is_free || short.is_some()) || !self.effects.is_due(self.context, due_ms) {
+            return;
+        }
+        if let Some(page) = short.filter(|it| !self.diary_calls.courier.is_carrying(it)).cloned() {
+            let bytes = page.sealed.len();
+            self.send_due_page(page, route, session, bytes);
+        }
+        if is_free {
             self.send_pages(route, session);
+        }
+    }
+
+    /// Promise 3: a slow link cannot carry the full entries of many deliveries in time.
+    fn seal_short_page(&mut self) {
+        let writer = &self.diary.writer;
+        if !writer.wants_short_page() || self.link.slow_round_trip_ms().is_none() {
+            return;
+        }
+        let heard = self.outgoing.heard_deliveries().filter(|it| writer.can_name(it.0));
+        let mut heard = Vec::from_iter(heard.map(|(number, _, decided)| (number, decided)));
+        heard.sort_unstable();
+        if !heard.is_empty() {
+            let keys = self.diary_calls.keys(&self.settings.seed);
+            self.diary.seal_short_page(keys, self.effects.draw_bytes(), &heard);
         }
     }
 
@@ -137,10 +155,20 @@ impl WritePagesHandler<'_> {
         let ahead = due().map(|it| it.sealed.len()).sum();
         let waiting = due().filter(|it| !courier.is_carrying(it));
         for page in waiting.cloned().collect::<Vec<_>>() {
-            let order = self.diary_groups();
-            let order = self.diary.writer.groups_in_turn(order);
-            self.send_page(page, (route.group(&order), route), session, Some(ahead));
+            self.send_due_page(page, route, session, ahead);
         }
+    }
+
+    fn send_due_page(
+        &mut self,
+        page: DiaryPage,
+        route: Route,
+        session: Option<LinkId>,
+        ahead: usize,
+    ) {
+        let order = self.diary_groups();
+        let order = self.diary.writer.groups_in_turn(order);
+        self.send_page(page, (route.group(&order), route), session, Some(ahead));
     }
 
     fn send_notices(&mut self, session: Option<LinkId>) {
@@ -226,7 +254,11 @@ impl WritePagesHandler<'_> {
         match is_genuine.then(count).flatten() {
             Some(Result::Stored(page, group)) => {
                 let home = self.diary_groups()[0];
-                self.diary.on_stored(page, group, home);
+                let runs = self.diary.on_stored(page, group, home);
+                if !runs.is_empty() {
+                    let is_stored = |number| runs.iter().any(|run| run.has(number));
+                    self.end_payment().show_heard_deliveries(is_stored);
+                }
                 // A splice may pay a withdrawal, of which no backup tells.
                 if self.link.session().is_some_and(|it| it.application.drafted().is_some()) {
                     self.say_bookmark();

@@ -96,9 +96,12 @@ impl EndPaymentHandler<'_> {
         self.effects.emit_all(saved);
     }
 
-    pub fn show_heard_deliveries(&mut self) {
-        let heard = self.outgoing.select(|sent| sent.is_undecided() && sent.delivery().is_some());
-        heard.iter().for_each(|hash| self.show_heard_delivery(hash));
+    /// `is_stored` is asked with each one's number.
+    pub fn show_heard_deliveries(&mut self, is_stored: impl Fn(u64) -> bool) {
+        let stored = self.outgoing.heard_deliveries().filter(|it| is_stored(it.0));
+        let mut stored = Vec::from_iter(stored);
+        stored.sort_unstable_by_key(|it| it.0);
+        stored.iter().for_each(|(_, hash, _)| self.show_heard_delivery(hash));
     }
 
     fn show_heard_delivery(&mut self, hash: &PaymentHash) {

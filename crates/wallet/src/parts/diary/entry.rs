@@ -19,6 +19,7 @@ use tallyfern_wire::{
 use crate::parts::channels::{Channels, ChannelsRecord};
 use crate::parts::diary::Diary;
 use crate::parts::diary::assurance::Assurance;
+use crate::parts::diary::deliveries::DeliveredRun;
 use crate::parts::diary::states::BriefState;
 use crate::parts::funds::Funds;
 use crate::parts::profile::DatedProfile;
@@ -69,6 +70,8 @@ pub(crate) enum Subject {
     Leaving(u64),
     PlainCoins,
     Awaited(PaymentHash),
+    /// By the first number of its run. No two runs share a payment.
+    Delivered(u64),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -103,6 +106,8 @@ pub(crate) enum Entry {
     PlainCoins(Vec<OwnCoin>),
     /// A ticket that is accepted. `None` once its payment is collected, missed or declined.
     Awaited(PaymentHash, Option<Box<Accepted>>),
+    /// It goes ahead of these payments' own entries.
+    Delivered(DeliveredRun),
 }
 
 impl Entry {
@@ -124,6 +129,7 @@ impl Entry {
             Self::Leaving(signed_ms, ..) => Subject::Leaving(signed_ms),
             Self::PlainCoins(_) => Subject::PlainCoins,
             Self::Awaited(hash, _) => Subject::Awaited(hash),
+            Self::Delivered(run) => Subject::Delivered(run.first()),
             Self::Ids(_) => Subject::Ids,
             Self::Profile(_) => Subject::Profile,
             Self::Revision(ref it) => Subject::Revision(it.number, it.revised_ms),

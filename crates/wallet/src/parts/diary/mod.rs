@@ -8,6 +8,7 @@ pub(crate) mod assurance;
 mod bounds;
 pub(crate) mod calls;
 pub(crate) mod courier;
+pub(crate) mod deliveries;
 mod doubting;
 pub(crate) mod entry;
 pub(crate) mod grants;
@@ -32,6 +33,7 @@ use tallyfern_wire::{GroupId, Height, PaymentHash, RelayId, Tag, TowerId, upgrad
 
 use crate::context::Context;
 use crate::effects::Effects;
+use crate::parts::diary::deliveries::DeliveredRun;
 use crate::parts::diary::doubting::Doubting;
 use crate::parts::diary::entry::{Begun, Entry, Progress, Subject};
 use crate::parts::diary::keys::DiaryKeys;
@@ -293,8 +295,15 @@ impl StoredDiary {
         self.edit().writer.seal_cut(keys, nonce, most_bytes);
     }
 
-    pub fn on_stored(&mut self, page: PageId, group: GroupId, home: GroupId) {
-        self.edit().writer.on_stored(page, group, home);
+    pub fn seal_short_page(&mut self, keys: &DiaryKeys, nonce: Nonce, heard: &[(u64, Height)]) {
+        self.edit().writer.seal_short_page(keys, nonce, heard);
+    }
+
+    /// Gives the deliveries that it has, if it is a short page.
+    pub fn on_stored(&mut self, page: PageId, group: GroupId, home: GroupId) -> Vec<DeliveredRun> {
+        let writer = &mut self.edit().writer;
+        writer.on_stored(page, group, home);
+        writer.end_short_page(page)
     }
 
     pub fn begin_volume(&mut self, volume: u64) {

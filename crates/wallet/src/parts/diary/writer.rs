@@ -9,6 +9,7 @@ use tallyfern_wire::diary::{DiaryPage, PageId};
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{GroupId, Height, PaymentHash, codec, upgrade};
 
+use crate::parts::diary::deliveries::DeliveredRun;
 use crate::parts::diary::entry::{Begun, ChannelName, ChannelStage, Entry, Progress, Subject};
 use crate::parts::diary::keys::{DiaryKeys, FEW_ENTRY_BYTES, MAX_ENTRY_BYTES};
 use crate::parts::diary::retelling::Retelling;
@@ -20,6 +21,10 @@ pub(crate) const KEPT_BLOCKS: Height = 90 * 43_200;
 /// Pages on their way at once. While so many are unstored, further entries wait, and those with one
 /// subject merge.
 const WINDOW: usize = 6;
+/// So many entries take a slow link several pages, one after the other.
+const SLOW_BACKLOG: usize = 64;
+/// About 1 KiB, as a page holds up what follows it.
+const SHORT_PAGE_RUNS: usize = 96;
 const CHANNELS: Range<Subject> = Subject::Channel((0, 0))..Subject::Payment(0);
 
 /// When an entry needs a page.
@@ -83,6 +88,9 @@ pub(crate) struct Writer {
     groups: BTreeMap<GroupId, PageId>,
     /// The first page with the latest `keep_from`, and the groups that have older pages and lack it.
     notice: Option<(DiaryPage, BTreeSet<GroupId>)>,
+    /// The unstored page that has only deliveries in brief, and those.
+    #[serde(with = "upgrade::added_since_0_8")]
+    short_page: Option<(PageId, Vec<DeliveredRun>)>,
     /// All that towers lack is retold. After a restart that is not known.
     #[serde(skip)]
     has_only_past: bool,
@@ -102,7 +110,7 @@ impl Writer {
         self.next = PageId { volume, number: 0 };
         self.unstored.clear();
         self.unstored_payments.clear();
-        self.has_trail = false;
+        (self.has_trail, self.short_page) = (false, None);
         self.begin_chapter(None);
         self.finished.iter_mut().for_each(|(end, _)| *end = None);
         let lines = Vec::from_iter(self.finished.iter().flat_map(|(_, line)| line.clone()));
@@ -281,8 +289,35 @@ impl Writer {
         self.has_only_past || self.is_written()
     }
 
-    pub fn unwritten_entries(&self) -> usize {
-        self.unwritten.len()
+    /// Whether deliveries would wait long for a slow link to carry all that is unwritten.
+    pub fn wants_short_page(&self) -> bool {
+        self.short_page.is_none() && self.unwritten.len() >= SLOW_BACKLOG
+    }
+
+    /// A bare number means something only to a restore that has the payment's terms.
+    pub fn can_name(&self, number: u64) -> bool {
+        self.told.contains_key(&Subject::Progress(number)) && self.has_stored_payments(number)
+    }
+
+    /// `heard` are as for [`DeliveredRun::all_of`]. Their full entries stay unwritten.
+    pub fn seal_short_page(&mut self, keys: &DiaryKeys, nonce: Nonce, heard: &[(u64, Height)]) {
+        let runs = Vec::from_iter(DeliveredRun::all_of(heard).take(SHORT_PAGE_RUNS));
+        let ahead = (!self.unstored.is_empty()).then_some(Entry::Ahead);
+        let entries = Vec::from_iter(runs.iter().copied().map(Entry::Delivered).chain(ahead));
+        let page = keys.seal([self.next, self.keep_from], &entries, nonce);
+        self.short_page = Some((page.id, runs));
+        self.unstored.push_back((page, Vec::new()));
+        self.next.number += 1;
+    }
+
+    pub fn short_page(&self) -> Option<&DiaryPage> {
+        let (id, _) = self.short_page.as_ref()?;
+        self.unstored().find(|page| page.id == *id)
+    }
+
+    /// Gives the short page's deliveries, if that is the one which is `stored`.
+    pub fn end_short_page(&mut self, stored: PageId) -> Vec<DeliveredRun> {
+        self.short_page.take_if(|it| it.0 == stored).map(|it| it.1).unwrap_or_default()
     }
 
     /// The page after the last cut, unless an entry still needs one.

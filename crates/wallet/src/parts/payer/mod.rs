@@ -265,6 +265,15 @@ impl OutgoingPayments {
         saved
     }
 
+    /// Those that are not shown yet, each with its number and the height of its decision.
+    pub fn heard_deliveries(&self) -> impl Iterator<Item = (u64, PaymentHash, Height)> {
+        let undecided = self.iter().filter(|sent| sent.is_undecided());
+        undecided.filter_map(|sent| {
+            let (_, decided) = sent.delivery()?;
+            Some((self.numbered(&sent.face.hash)?.0, sent.face.hash, decided))
+        })
+    }
+
     /// `None` unless it has been heard of, and not yet shown.
     #[must_use]
     pub fn deliver(&mut self, hash: &PaymentHash) -> Option<Event> {
@@ -388,6 +397,8 @@ impl OutgoingPayments {
             let is_over =
                 matches!(sent.stage, OutgoingStage::Rejected(_) | OutgoingStage::Elsewhere);
             holds(!is_over, "a payment that is rejected or elsewhere is finished")?;
+            let is_delivered = matches!(sent.stage, OutgoingStage::Delivered { .. });
+            holds(!is_delivered || sent.delivery().is_some(), "an open delivery has its preimage")?;
             sent.check()
         })
     }

@@ -197,7 +197,9 @@ impl TakeDiaryHandler<'_> {
         let open = channels.iter().filter(|it| it.stage != ChannelStage::Over);
         let written = open.flat_map(|it| &it.states).map(|it| &it.state);
         let states = || self.channels.homes().flat_map(Home::states).chain(written.clone());
-        let is_held_delivery = told.outgoing().is_some_and(|it| it.delivery().is_some())
+        let is_held_delivery = told
+            .outgoing()
+            .is_some_and(|it| told.reach() == Reach::Paid || it.delivery().is_some())
             && states().any(|it| it.lock(&told.hash()).is_some());
         if is_held_delivery || (!told.open && told.incoming().is_some_and(is_owed_back)) {
             self.channels.note_shown_by_lost_phone(told.hash());

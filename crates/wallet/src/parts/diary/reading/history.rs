@@ -6,7 +6,7 @@ use bitcoin::OutPoint;
 use tallyfern_wire::{PaymentHash, Tag};
 
 use super::{Place, Reading};
-use crate::parts::diary::entry::{ChannelStage, Entry, Subject};
+use crate::parts::diary::entry::{ChannelStage, Entry, Progress, Subject};
 use crate::records::accepted::Accepted;
 use crate::records::home::Line;
 use crate::records::joining::Reach;
@@ -80,6 +80,17 @@ impl Reading {
         Dating { began_s, revisions: all.collect() }
     }
 
+    fn progress(&self, (volume, number): Place) -> Option<Progress> {
+        let &Entry::Progress(_, progress) = self.get(volume, Subject::Progress(number))? else {
+            return None;
+        };
+        let at = |first| (volume, Subject::Delivered(first));
+        Some(match self.entries.range(at(0)..=at(number)).next_back() {
+            Some((_, (_, Entry::Delivered(run)))) if run.has(number) => run.advance(progress),
+            _ => progress,
+        })
+    }
+
     fn names_line(&self, volume: u64, line: Line) -> bool {
         let at = |index| (volume, Subject::Channel((line, index)));
         self.entries.range(at(0)..=at(u32::MAX)).next().is_some()
@@ -100,8 +111,7 @@ impl Reading {
         let (mut all, mut places) = (BTreeMap::<_, Vec<RecalledPayment>>::new(), Vec::new());
         for (volume, entry) in self.kept().filter(|it| own.is_none_or(|own| it.0 < own)) {
             let &Entry::Payment(number, began_s, ref begun) = entry else { continue };
-            let progress = self.get(volume, Subject::Progress(number));
-            let Some(&Entry::Progress(_, progress)) = progress else { continue };
+            let Some(progress) = self.progress((volume, number)) else { continue };
             let first = places.len() as u64;
             let Some(mut payment) = begun.payment(first, progress) else { continue };
             if let Some(Entry::Ticket(_, ticket)) = self.get(volume, Subject::Ticket(number)) {
