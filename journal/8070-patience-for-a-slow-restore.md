@@ -13,3 +13,6 @@ them. The chain can answer a round trip sooner than a tower greets, so that wait
 A directory lookup keeps its first calls open. The question before a close had no timer and no retry, and now shares the reader's calls.
 
 **With every relay dead, a restore never summoned.** It took only a relay's answer as proof that the phone has a network. The chain's answer now does.
+
+**At a round trip of 8 s no restore ends, and the cause is not in the restore.** A dial takes two round trips, and the transport gives a phone's handshake 15 s.
+In 600 s the phone sent 143 hellos and nothing else, and it kept its doubts. Above 7.5 s no phone connects for any purpose, so the test goes up to 5 s.
