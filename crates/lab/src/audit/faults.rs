@@ -7,6 +7,7 @@ use tallyfern_wire::directory::WITNESSED_GROUP_TOWERS;
 use tallyfern_wire::{RelayId, TowerId};
 
 use super::time::{Moment, NEVER};
+use crate::cluster::Shape;
 use crate::history::{Fault, FaultOp};
 use crate::script::{Millis, Node, RunHeight, Target, World};
 
@@ -19,7 +20,6 @@ const LONG_DELAY_MS: u32 = 1000;
 /// Two replicas may mark the third as away once they have served without it for this long (R17).
 const MAY_MARK_MS: Millis = 9000;
 const MUST_MARK_MS: Millis = 13_000;
-const SMALL_GROUP_TOWERS: u16 = 3;
 
 #[derive(Clone, Default)]
 struct Cluster {
@@ -184,18 +184,21 @@ impl Cluster {
         self.reaches_chain(Node::Tower(tower), world)
     }
 
+    /// A phone tries each group in turn, so one that has its quorum is enough.
+    fn can_store_claims(&self, world: &World) -> bool {
+        let shape = Shape::from(world);
+        shape.group_ids().any(|group| {
+            let size = shape.towers_of(group).count();
+            let needed = size.min(2) + usize::from(size >= WITNESSED_GROUP_TOWERS.into());
+            shape.towers_of(group).filter(|&it| self.reaches_chain(it, world)).count() >= needed
+        })
+    }
+
     fn can_deliver(&self, relays: [RelayId; 2], world: &World) -> bool {
         let [payers, payees] = relays.map(|relay| self.leaders(relay, world));
         let linked = relays[0] == relays[1]
             || payers.iter().all(|&a| payees.iter().all(|&b| self.can_talk(a, b)));
-        // With so many up, some group has its quorum, whichever they are.
-        let needed = match world.has_witnesses() {
-            true => 2 * (world.towers / WITNESSED_GROUP_TOWERS) + 1,
-            false => (world.towers.div_ceil(SMALL_GROUP_TOWERS) + 1).min(world.towers),
-        };
-        let watching =
-            (0..world.towers).filter(|&tower| self.watches(TowerId(tower), world)).count();
-        !payers.is_empty() && !payees.is_empty() && linked && watching >= needed.into()
+        !payers.is_empty() && !payees.is_empty() && linked && self.can_store_claims(world)
     }
 }
 

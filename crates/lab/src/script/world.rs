@@ -120,11 +120,6 @@ impl World {
         self.sites == 3 && self.towers > 4 && self.towers % 12 == 4 && tower >= self.towers - 4
     }
 
-    /// Whether its groups have four or five towers, of which a claim takes three.
-    pub(crate) fn has_witnesses(&self) -> bool {
-        Shape::witnessed_groups(self.towers).is_some()
-    }
-
     /// Groups of four, but for a lone one on three sites, which could not lose the site with two.
     pub fn towers_for(groups: u16, sites: Option<u8>) -> u16 {
         if (groups, sites) == (1, Some(3)) { 5 } else { 4 * groups }

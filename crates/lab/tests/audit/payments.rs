@@ -185,6 +185,14 @@ fn a_miss_is_a_shortfall_if_faults_left_no_clear_thirty_seconds() {
 }
 
 #[test]
+fn no_miss_is_excused_while_one_group_has_its_quorum() {
+    let outage = |towers: &[&str]| paid_at(69.0).outage(towers, 5.0, 60.0);
+    outage(&["tower-0", "tower-1", "tower-2", "tower-3"]).finds(&[Missed]);
+    outage(&["tower-0", "tower-1", "tower-2", "tower-3", "tower-4"]).finds(&[Missed]);
+    outage(&["tower-0", "tower-1", "tower-4", "tower-5"]).finds(&[Shortfall]);
+}
+
+#[test]
 fn only_a_link_worse_than_the_promise_names_excuses_a_miss() {
     let on = |mut link: serde_json::Value| {
         (link["t"], link["op"], link["phone"]) = (json!(10_000), json!("wake"), json!(1));

@@ -114,6 +114,7 @@ fn transactions_that_fit_no_block_do_not_keep_blocks_empty() {
     let honest = spend(&[own], 1024 * 100);
     ledger.submit(honest.clone()).unwrap();
     assert!(mined(&mut ledger).contains(&honest.compute_txid()));
+    assert!(ledger.fee_rate() <= 2, "what fits no block has set the price");
     ledger.mine(2);
     assert_eq!(ledger.mempool_len(), 0);
 }
