@@ -151,6 +151,21 @@ fn a_phone_ends_its_old_states_once_their_group_is_removed_with_no_copy() {
 }
 
 #[test]
+fn the_sync_that_hears_of_a_removal_with_no_copy_ends_the_old_states() {
+    let mut world = world();
+    let old = receive(&mut world);
+    grow(&mut world);
+    visit(&mut world, PAYEE);
+    TOWERS.into_iter().for_each(|tower| world.kill(tower, Death::Crash));
+    retire(&mut world, FIRST);
+    world.remove_group(FIRST, true).unwrap();
+    apply(&mut world);
+    world.wake(PAYEE);
+    assert!(world.run_until(60_000, |world| world.wallet(PAYEE).is_synced()));
+    assert!(is_spent(&world, &old), "its old states stay unguarded until another wake");
+}
+
+#[test]
 fn a_removal_whose_records_were_copied_costs_no_splice() {
     assert!(!is_spliced_after_a_removal(false));
 }

@@ -159,6 +159,7 @@ impl Wallet {
             && self.parts.conversation().owed_wake_token().is_none()
             && !can_leave
             && !self.awaits_tickets()
+            && !self.parts.towers.awaits_recount()
             && (has_moved_funds || self.parts.backups().is_withdrawal_stuck())
             && !self.parts.channels.has_channel_work()
             && !self.has_payment_work()

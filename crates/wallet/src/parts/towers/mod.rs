@@ -20,6 +20,15 @@ use crate::parts::towers::requests::{Errand, Requests, Wait};
 use crate::parts::towers::route::{Route, Routing};
 use crate::records::status::Refusal;
 
+/// One more question after a change of groups, as earlier answers were held to the old ones' records.
+#[derive(Default)]
+enum Recount {
+    #[default]
+    Needless,
+    Due,
+    Asked(u32),
+}
+
 /// For one channel and one spell of coverage.
 #[derive(Default)]
 pub(crate) struct Towers {
@@ -34,6 +43,7 @@ pub(crate) struct Towers {
     turned_down: Option<(GroupId, Errand)>,
     /// Why a group last ruled a quorum out, until one has done what it refused.
     refusal: Option<Refusal>,
+    recount: Recount,
 }
 
 impl Towers {
@@ -61,6 +71,21 @@ impl Towers {
     /// The directory has opened or retired a group.
     pub fn on_regrouping(&mut self) {
         self.routing.start_over();
+        self.recount = Recount::Due;
+    }
+
+    pub fn is_recount_due(&self) -> bool {
+        matches!(self.recount, Recount::Due)
+    }
+
+    pub fn on_question(&mut self, number: u32) {
+        if self.is_recount_due() {
+            self.recount = Recount::Asked(number);
+        }
+    }
+
+    pub fn awaits_recount(&self) -> bool {
+        matches!(self.recount, Recount::Asked(number) if self.requests.is_awaited(number))
     }
 
     /// Keys and answers belong to one channel.

@@ -159,6 +159,10 @@ impl Requests {
         self.open.iter().map(|(&number, request)| (number, request.wait)).collect()
     }
 
+    pub fn is_awaited(&self, number: u32) -> bool {
+        self.open.get(&number).is_some_and(|it| it.is_awaited())
+    }
+
     pub fn awaits(&self, errand: Errand) -> bool {
         self.open.values().any(|it| it.is_awaited() && it.sent.errand.covers(errand))
     }

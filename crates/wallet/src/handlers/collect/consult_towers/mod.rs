@@ -57,7 +57,8 @@ impl ConsultTowersHandler<'_> {
         }
         self.read_chain_if_unheard();
         self.recheck_silences();
-        let is_urgent = is_upload || self.payments().offer_awaits_height();
+        let is_urgent =
+            is_upload || self.payments().offer_awaits_height() || self.towers.is_recount_due();
         let time_left_ms = errand.claim.map(|_| self.claims().time_left_ms());
         let (is_wanted, towers) = (self.heights().wants_height(), &mut *self.towers);
         towers.routing.set_owing(is_upload, now_ms);

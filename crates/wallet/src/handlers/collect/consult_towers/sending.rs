@@ -32,7 +32,9 @@ impl ConsultTowersHandler<'_> {
         };
         let (request, group) = add(route, wait);
         let twin_wait = if route.is_direct() { wait } else { Wait::InReserve };
-        Question { request, group, challenge, reserve: twin.map(|twin| add(twin, twin_wait)) }
+        let reserve = twin.map(|twin| add(twin, twin_wait));
+        self.towers.on_question(request);
+        Question { request, group, challenge, reserve }
     }
 
     pub(super) fn ask(&mut self) {
