@@ -135,6 +135,32 @@ async fn a_relay_with_three_old_disks_halts_and_is_abandoned_at_no_users_cost() 
     eventually(|| shell.feed("status", ""));
 }
 
+#[test]
+fn a_relay_with_two_empty_disks_is_abandoned_and_a_lost_phone_finds_its_channel() {
+    let shell = Rehearsal::start("--block-ms 100 --penalty-window 30");
+    shell.alice_and_bob();
+    shell.ok("deploy stop --force relay-0 group-0");
+    let towers = (0..shell.directory().towers.len()).map(|it| format!("data/tower-{it}"));
+    let towers = towers.map(|it| on_some_host(&shell, &it));
+    towers.chain(disks(&shell).into_iter().skip(1)).for_each(|disk| {
+        std::fs::remove_dir_all(disk).unwrap();
+    });
+    shell.feed("deploy --wait 1 start", "").unwrap_err();
+    eventually(|| {
+        let health = pages(&shell, "/health");
+        (health.matches("is recovering").count() == 2).then_some(()).ok_or(health)
+    });
+
+    shell.ok("deploy abandon relay-0 --force --key signing.key");
+    shell.ok("deploy apply");
+    shell.feed("wallet restore -w new --wait 5", &shell.ok("wallet words -w alice")).ok();
+    eventually(|| {
+        shell.feed("wallet sync -w new --wait 3", "").ok();
+        let balance = shell.balance("new");
+        balance["exit_height"].is_u64().then_some(()).ok_or(balance.to_string())
+    });
+}
+
 #[tokio::test]
 async fn a_relay_with_old_disks_is_abandoned_under_up_and_its_phones_move() {
     let shell = Shell::new();

@@ -103,7 +103,7 @@ impl Operation<'_> {
         let (early, late) =
             of_new_relays.split_at(if old_towers.is_empty() { of_new_relays.len() } else { 0 });
         self.launch(&[early, &new_replicas].concat()).await?;
-        self.roll(&old_replicas).await?;
+        self.roll(&self.restart_stranded(old_replicas, &overview)?).await?;
         self.roll(&old_towers).await?;
         self.launch(late).await?;
         let settled = self.settle(nodes).await;
@@ -122,6 +122,18 @@ impl Operation<'_> {
             ));
         }
         settled
+    }
+
+    /// An abandoned relay that has lost two disks gets a leader only once it has the directory, so
+    /// none of its replicas could ever be spared. Gives the other replicas.
+    fn restart_stranded(&self, nodes: Vec<Node>, overview: &Overview) -> anyhow::Result<Vec<Node>> {
+        let has_leader = |id| overview.relays.iter().any(|it| it.id == id && it.leader.is_some());
+        let is_abandoned = |id| self.deployment.stage(id) == Stage::Abandoned;
+        let (stranded, others): (Vec<_>, Vec<_>) = nodes.into_iter().partition(
+            |&node| matches!(node, Node::Replica(id, _) if is_abandoned(id) && !has_leader(id)),
+        );
+        stranded.into_iter().try_for_each(|node| self.control("Restarting", "restart", node))?;
+        Ok(others)
     }
 
     pub(super) async fn check_and_install(&self, nodes: &[Node]) -> anyhow::Result<()> {
