@@ -1,6 +1,7 @@
 //! That a history has no line for what did not happen.
 
 mod late_sources;
+mod scans;
 mod twins;
 
 use bitcoin::Transaction;
@@ -393,28 +394,6 @@ fn a_payment_that_only_the_published_state_holds_is_not_in_the_balance() {
     assert_eq!(shown!(world, PHONE, Delivered), 1);
     let fee = world.wallet(PHONE).fee(AMOUNT);
     assert_eq!(world.wallet(PHONE).holdings().total(), BALANCE - AMOUNT - fee);
-}
-
-/// With a relay that has never answered, a restored wallet scans at each wake.
-#[test]
-fn a_scan_does_not_take_a_later_closes_refund_for_the_restores() {
-    let mut world = World::new(Shape { phones: 2, relays: 3, ..Shape::default() });
-    world.kill_relay(2);
-    world.restore_from_seed(PHONE);
-    world.wake(PHONE);
-    assert!(world.run_until(120_000, |it| it.wallet(PHONE).balance().spendable > AMOUNT));
-    world.pay(PHONE, 0, AMOUNT, Expiry::After(35)).unwrap();
-    world.run_for(3000);
-    world.close(PHONE).unwrap();
-    while shown!(world, PHONE, Refunded) == 0 {
-        assert!(world.height() < 300, "it is never refunded");
-        world.wake(PHONE);
-        world.run_for(2500);
-        world.sleep(PHONE);
-        world.mine(5);
-    }
-    let is_true = |it: &(_, i64)| it.1 == 0 || it.1 == BALANCE.cast_signed();
-    assert!(lines(&world).iter().all(is_true), "{:?}", lines(&world));
 }
 
 #[test]

@@ -197,7 +197,7 @@ impl Wallet {
     }
 
     pub(crate) fn on_scan(&mut self, page: Range<u32>, found: Vec<Vec<Coin>>) {
-        self.parts.scan_coins().on_scan(page, found)
+        self.parts.scan_coins().on_scan(page, found, None)
     }
 
     /// Gives the wallet the feature *wake*. A sync leaves the token with its relay, once that has the

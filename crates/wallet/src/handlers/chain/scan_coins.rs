@@ -3,10 +3,12 @@
 use std::ops::Range;
 
 use tallyfern_channel::tx::COIN_SPEND_FEE;
-use tallyfern_wire::chain::Coin;
+use tallyfern_wire::chain::{Coin, is_commitment};
 
 use crate::borrows::ScanCoinsHandler;
+use crate::parts::chain::facts::Facts;
 use crate::records::coins::{OwnCoin, Wish};
+use crate::records::home::Home;
 
 /// Anyone can send dust to an address, and every coin is part of each write.
 const MAX_FOUND_COINS: usize = 512;
@@ -71,11 +73,16 @@ impl ScanCoinsHandler<'_> {
         }
     }
 
-    pub fn on_scan(&mut self, page: Range<u32>, found: Vec<Vec<Coin>>) {
+    pub fn on_scan(&mut self, page: Range<u32>, found: Vec<Vec<Coin>>, facts: Option<&Facts>) {
+        // The answer that has the payouts may be the first to show their commitment.
+        let is_closing = |home: &Home| {
+            let spend = facts.and_then(|it| it.spends.get(&home.channel.terms().funding));
+            home.phase.is_closing() || spend.is_some_and(|it| is_commitment(&it.tx))
+        };
         // A close that the wallet knows whole finds its own payouts, and the books count them then.
         let is_followed = |index| {
             let mut homes = self.channels.homes().filter(|it| it.index == index);
-            homes.any(|it| it.phase.is_closing() && !it.is_restored() && !it.was_undone())
+            homes.any(|it| is_closing(it) && !it.is_restored() && !it.was_undone())
         };
         let (indexes, found): (Vec<_>, _) =
             page.clone().zip(found).filter(|&(index, _)| !is_followed(index)).unzip();

@@ -107,7 +107,7 @@ impl WatchChainHandler<'_> {
         self.see_coins(&facts);
         self.spend_coins().advance_payout(&facts);
         self.spend_coins().cancel_stuck_funding(&facts);
-        self.scan_coins().on_scan(page, coins);
+        self.scan_coins().on_scan(page, coins, Some(&facts));
         let is_whole = self.follow_close().follow_closes(&facts) && !self.recovery.scans;
         self.recheck_blocks().forget_buried(&facts);
         self.chain.on_followed(is_whole, &offered);
