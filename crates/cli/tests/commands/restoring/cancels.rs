@@ -55,6 +55,25 @@ fn an_order_that_equals_one_that_is_cancelling_is_a_new_one() {
 }
 
 #[test]
+fn an_order_that_equals_one_that_a_backup_has_as_cancelling_is_a_new_one() {
+    let shell = Rehearsal::start("--block-ms 300 --replicas 1");
+    let bob = shell.alice_and_bob();
+    let said = shell.json(&format!("wallet pay -w alice {bob} 700 --offline"));
+    let id = said.iter().find_map(|it| it["id"].as_str()).unwrap();
+    shell.ok("deploy stop --force group-0");
+    shell.ok(&format!("wallet cancel -w alice {id}"));
+    assert_eq!(shell.statuses("alice"), ["cancelling"]);
+    shell.ok("wallet backup -w alice alice.history");
+    shell.ok("deploy start group-0");
+
+    let words = shell.ok("wallet words -w alice");
+    shell.feed("wallet restore -w found --history alice.history --wait 90", &words).unwrap();
+    shell.sync_until("found", |it| it["spendable"] != 0);
+    shell.ok(&format!("wallet pay -w found {bob} 700 --wait 90"));
+    assert_eq!(shell.statuses("found"), ["saved"]);
+}
+
+#[test]
 fn a_close_with_no_towers_names_the_way_out() {
     let shell = Rehearsal::start("--block-ms 300 --replicas 1");
     shell.alice_and_bob();

@@ -71,8 +71,9 @@ impl Store {
         let transfers = at(&self.path, || self.transfers("", []))?;
         let (books, left_out) = self.books()?.for_backup(transfers.into_iter().map(|it| it.1));
         unfinished.extend(left_out);
-        // The diary may never have these lines, and their orders must not be paid.
-        let stopped = wallet.parts.outgoing.cancelling(true).map(|it| OrderId::Payment(it.1.id));
+        // The diary may never have these lines, and their orders must not be paid. An equal one is new.
+        let stopped = wallet.parts.outgoing.cancelling(true);
+        let stopped = stopped.flat_map(|it| [OrderId::Payment(it.1.id), OrderId::Failed(it.1.id)]);
         let papers = self.history_papers(&books)?.without_lines(&unfinished);
         let papers = papers.with_past_ids(&stopped.collect());
 
