@@ -136,7 +136,7 @@ impl Parts {
         for Payment { number, direction, .. } in open {
             match direction {
                 Direction::Outgoing(sent) => self.outgoing.load(number, *sent),
-                Direction::Incoming(got) => self.incoming.load(number, got, &mut self.effects),
+                Direction::Incoming(got) => self.incoming.load(number, got),
             }
         }
     }

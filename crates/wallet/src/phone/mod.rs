@@ -226,7 +226,7 @@ impl Phone {
         };
         phone.recall_hosts();
         phone.judge_older_notes();
-        if phone.wallet.parts.is_unsaved() || phone.wallet.parts.incoming.finished().count() > 0 {
+        if phone.wallet.parts.is_unsaved() || phone.wallet.parts.incoming.has_unlocked() {
             phone.finish_turn()?;
         }
         Ok(phone)

@@ -195,6 +195,8 @@ mod tests {
         let (mut rig, mut stored) = (Rig::new(), turn(7..8, &[]));
         stored.payments[0].move_to(NO_LINE);
         rig.phone.store_as_it_is(&stored);
+        let read = rig.phone.store().wallet().unwrap();
+        assert_eq!(read.balance().pending, 7, "a reader's balance differs from its history");
         drop(rig.phone);
         for _ in 0..2 {
             let dir = rig.dir.path();

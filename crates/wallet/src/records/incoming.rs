@@ -81,9 +81,14 @@ impl Incoming {
         matches!(self.stage, IncomingStage::Lapsed | IncomingStage::Interrupted)
     }
 
-    /// 0.8.0 kept an interrupted payment pending, in no channel. Tells whether this was one.
+    /// 0.8.0 kept an interrupted payment pending, in no channel.
+    pub(crate) fn is_unlocked(&self) -> bool {
+        self.stage == IncomingStage::Pending && self.line == NO_LINE
+    }
+
+    /// Tells whether it was one.
     pub(crate) fn interrupt_if_unlocked(&mut self) -> bool {
-        let is_unlocked = self.stage == IncomingStage::Pending && self.line == NO_LINE;
+        let is_unlocked = self.is_unlocked();
         if is_unlocked {
             self.stage = IncomingStage::Interrupted;
         }

@@ -92,6 +92,7 @@ impl Wallet {
     pub(crate) fn take_turn(&mut self, now_ms: u64) -> Turn {
         self.parts.context.set_time(now_ms);
         self.parts.recovery.date_restore(self.parts.context.clocks());
+        self.parts.incoming.interrupt_unlocked(&mut self.parts.effects);
         self.parts.cancel_payment().expire_outbox();
         if self.parts.context.is_online() && !self.parts.ownership.is_inert() {
             self.parts.move_funds().finish_splice();

@@ -37,6 +37,8 @@ pub(crate) struct IncomingPayments {
     carried: BTreeMap<Line, Amount>,
     /// Pending payments whose locks were taken too late to prove a delivery, by the last look at the chain.
     late_claims: BTreeSet<(Line, PaymentHash)>,
+    /// Those that 0.8.0 has kept pending in no channel, until the first turn ends them.
+    unlocked: Vec<PaymentHash>,
 }
 
 /// What the wallet learns of a claim. Each stays true once it is.
@@ -56,13 +58,19 @@ impl Deref for IncomingPayments {
 }
 
 impl IncomingPayments {
-    pub fn load(&mut self, number: u64, mut got: Incoming, effects: &mut Effects) {
-        let Face { hash, amount, .. } = got.face;
-        if got.interrupt_if_unlocked() {
-            effects.emit(Event::Interrupted { hash, amount });
-            self.book.put(hash, number, got, false);
-        } else {
-            self.book.load(hash, number, got);
+    pub fn load(&mut self, number: u64, got: Incoming) {
+        self.unlocked.extend(got.is_unlocked().then_some(got.face.hash));
+        self.book.load(got.face.hash, number, got);
+    }
+
+    pub fn has_unlocked(&self) -> bool {
+        !self.unlocked.is_empty()
+    }
+
+    /// Only a turn does it, as a reader's balance must agree with the lines that are stored.
+    pub fn interrupt_unlocked(&mut self, effects: &mut Effects) {
+        for hash in std::mem::take(&mut self.unlocked) {
+            effects.emit_all(self.interrupt(&hash));
         }
     }
 
