@@ -8,7 +8,7 @@ use tallyfern_wire::RelayId;
 use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 
-use crate::rig::{KEY, MARKS, SMALL_CLUSTER, Shell, eventually};
+use crate::rig::{KEY, MARKS, Rehearsal, SMALL_CLUSTER, Shell, eventually};
 
 pub fn address(shell: &Shell, wallet: &str) -> Address {
     shell.ok(&format!("wallet deposit -w {wallet} --offline")).parse().unwrap()
@@ -162,6 +162,44 @@ async fn a_payment_does_not_call_off_a_leave_that_waits_for_a_close() {
     shell.sync_until("bob", |it| it["closing"] == 0 && it["status"] == "closed");
     assert!(worth(&shell, to).await > 1_023_000);
     assert!(shell.transfers("bob").iter().all(|it| it.0 != "corrected" && it.0 != "reversed"));
+}
+
+/// Bob has only plain coins, and a payment is held for him. Gives Alice's address.
+fn hold_for_one_who_has_left(shell: &Shell) -> Address {
+    let bob = shell.alice_and_bob();
+    shell.ok("wallet leave -w bob --wait 90");
+    shell.ok(&format!("wallet pay -w alice {bob} 25000 --wait 90"));
+    address(shell, "alice")
+}
+
+#[tokio::test]
+async fn a_leave_sends_on_a_held_payment_that_its_relay_has_told_of() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    let to = hold_for_one_who_has_left(&shell);
+    // With no blocks, the leave cannot finish before the relay has answered.
+    shell.control().set_block_ms(None).await.unwrap();
+    let (mut phone, budget) = (open_phone(&shell, "bob"), Duration::from_secs(90));
+    phone.leave(to).unwrap();
+    assert!(phone.run_until(budget, drop, |it| it.wallet().has_reached_relay()).await.unwrap());
+    shell.control().set_block_ms(Some(200)).await.unwrap();
+    assert!(phone.run_until(budget, drop, |it| !it.is_leaving()).await.unwrap());
+    assert_eq!(worth(&shell, to).await, 1_025_000 - SPLICE_FEE);
+    assert_eq!(phone.wallet().holdings().total(), 0);
+}
+
+#[tokio::test]
+async fn a_silent_relay_holds_no_leave_up_and_its_held_payment_is_collected_later() {
+    let shell = Rehearsal::start("--block-ms 300 --replicas 1");
+    let to = hold_for_one_who_has_left(&shell);
+    shell.ok("deploy stop --force relay-0 relay-1");
+    shell.ok(&format!("wallet leave -w bob {to} --wait 90"));
+    assert_eq!(shell.balance("bob")["pending"], 0);
+
+    shell.ok("deploy start relay-0 relay-1");
+    shell.sync_until("bob", |it| it["spendable"] == 25_000);
+    assert_eq!(shell.statuses("bob"), ["received"]);
+    assert_eq!(worth(&shell, to).await, 1_000_000 - SPLICE_FEE);
 }
 
 #[tokio::test]

@@ -111,6 +111,12 @@ fn a_retired_relay_keeps_nothing_of_a_sleeper_that_has_heard_all() {
 }
 
 #[test]
+#[should_panic(expected = "the old relay keeps a channel")]
+fn a_retired_relay_keeps_nothing_of_a_sleeper_with_an_outcome() {
+    assert_no_channel_is_kept(&mut retire_over_a_sleeping_payer(false));
+}
+
+#[test]
 fn a_retired_relay_keeps_nothing_of_a_payer_that_has_woken_for_its_outcome() {
     let mut world = retire_over_a_sleeping_payer(false);
     world.wake(1);

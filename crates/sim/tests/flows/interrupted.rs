@@ -80,6 +80,7 @@ fn an_interrupted_payment_is_received_once_by_a_restored_phone_and_by_its_old_fi
     stay(&mut world);
     assert_eq!(stages(&world), [Lapsed, Interrupted, Received]);
     assert_eq!([shown!(world, PAYEE, Interrupted), shown!(world, PAYEE, Received)], [1, 1]);
+    assert_eq!([shown!(world, PAYEE, Lapsed), shown!(world, PAYEE, Elsewhere)], [1, 0]);
     world.run_to_height(expiry);
     world.run_image(PAYEE, first);
     stay(&mut world);
@@ -87,4 +88,27 @@ fn an_interrupted_payment_is_received_once_by_a_restored_phone_and_by_its_old_fi
     world.take_over(PAYEE);
     stay(&mut world);
     assert_eq!(stages(&world), [Lapsed, Interrupted, Received]);
+}
+
+/// Towers lose more and more of the last pages, until the diary ends at the first claim.
+#[test]
+#[should_panic(expected = "[Lapsed, Lapsed]")]
+fn a_paid_claim_does_not_lapse_in_a_restore_that_lacks_its_last_pages() {
+    for lost in 1.. {
+        let (mut world, expiry) = interrupted();
+        world.start_relay(0);
+        stay(&mut world);
+        assert_eq!(stages(&world), [Lapsed, Interrupted, Received]);
+        world.run_to_height(expiry);
+        (0..lost).for_each(|_| world.erase_last_page(PAYEE));
+        world.restore_from_seed(PAYEE);
+        stay(&mut world);
+        let stages = stages(&world);
+        assert!(!stages[1..].contains(&Lapsed), "{stages:?}, with {lost} pages lost");
+        if !stages.contains(&Interrupted) {
+            assert_eq!(stages[1], IncomingStage::Elsewhere);
+            assert_eq!(world.wallet(PAYEE).balance().pending, 0);
+            break;
+        }
+    }
 }
