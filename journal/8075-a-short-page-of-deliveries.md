@@ -17,3 +17,6 @@ Showing *delivered* only when the hold is gone is safe, but misses promise 3.
 
 **Tests.** `a_restore_knows_each_delivery_that_a_narrow_link_has_shown` and `a_short_page_that_is_lost_shows_nothing_and_is_sent_again_after_a_restart`.
 The tests of 250 and 500 outcomes are unchanged.
+
+`a_diary_that_comes_late_brings_back_each_sales_id_memo_and_date_once` waited for *delivered* while every tower was silent, which the rule now forbids.
+It waits for the relay's backup and the close's payout instead, asserts that nothing is *delivered* yet, and waits for that once the towers are back.

@@ -161,6 +161,12 @@ fn of_lost_stores<'a>(overview: &'a Overview, found: &mut Diagnosis) -> Vec<&'a 
                 one.node, other.node, last.node
             );
             found.add(Fault::StoresLost, problem);
+            for Report { node, .. } in [one, other]
+                .into_iter()
+                .filter(|it| it.membership().is_some_and(|own| own.is_refilling))
+            {
+                found.add(Fault::StoresLost, format!("{node} has set a damaged store aside"));
+            }
             explained.extend(replicas.iter().map(|it| &it.node));
         }
     }

@@ -37,10 +37,13 @@ fn a_diary_that_comes_late_brings_back_each_sales_id_memo_and_date_once() {
         market.feed("wallet restore -w new --wait 1", &market.ok("wallet words -w alice")).ok();
         eventually(|| {
             let said = market.feed("wallet sync -w new --wait 10", "");
-            let is_delivered = market.statuses("new").contains(&"delivered".into());
-            is_delivered.then_some(()).ok_or(format!("{said:?}"))
+            let is_taken_back = market.statuses("new").contains(&"saved".into())
+                && market.balance("new")["on_chain"].as_u64() > Some(0);
+            is_taken_back.then_some(()).ok_or(format!("{said:?}"))
         });
+        assert!(!market.statuses("new").contains(&"delivered".into()), "it has no page");
     });
+    market.sync_until("new", |_| market.statuses("new").contains(&"delivered".into()));
     market.sync_until("new", |_| market.transfers("new").iter().any(|it| it.0 == "deposited"));
     let after = lines("new");
     assert_eq!(after.len(), before.len(), "{after:?}");
