@@ -36,3 +36,6 @@ can give way to an earlier one. Repeating it works.
 
 `the_time_left_is_judged_by_the_clocks_progress_and_a_clock_that_went_back_judges_nothing` asserted the old rule, and is gone. The tests in `flows/stall/clocks.rs`
 guard its promises: a steadily wrong clock does no harm, and hours on the wall clock count after a reboot.
+
+**A fault of that rule.** Blocks alone, less their two of slack, took a restore from a few seconds earlier for a later one, so the newest phone turned
+read-only (seeds 1099997012 and 1099999666). The slack now favours whichever order the two clocks give.

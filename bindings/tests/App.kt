@@ -85,7 +85,8 @@ private suspend fun getRefusals(
     check(runCatching { alice.call { pay(1u, uri) } }.exceptionOrNull() is WalletException.IdTaken)
     alice.call { pay(2u, uri) }
     alice.call { closeChannel() }
-    while (alice.call { payment(2u)?.status } == PaymentStatus.QUEUED) alice.sync(PATIENCE_MS)
+    val unfinished = setOf(PaymentStatus.QUEUED, PaymentStatus.CANCELLING)
+    while (alice.call { payment(2u)?.status } in unfinished) alice.sync(PATIENCE_MS)
     check(alice.call { payment(2u)?.rejection } == Rejection.CHANNEL_CLOSED)
 }
 

@@ -122,7 +122,7 @@ def test_a_rejection_has_one_type_wherever_it_is_shown(make: Make) -> None:
     alice = make("alice", 50_000)
     assert alice.pay(1, make("bob").request(2500).uri).rejection is None
     alice.close_channel()
-    sync_until(alice, lambda: alice.payment(1).reason is not None)
+    sync_until(alice, lambda: alice.payment(1).status.name == "REJECTED")
     (event,) = (event.kind for event in alice.events() if event.kind.is_rejected())
     (line,) = (line for line in alice.history() if line.id == 1)
     assert {it.rejection for it in [event, line, alice.payment(1)]} == {Rejection.CHANNEL_CLOSED}

@@ -48,6 +48,21 @@ fn a_restore_that_has_reached_only_the_chain_gives_way_to_a_later_one() {
 }
 
 #[test]
+fn a_restore_that_has_waited_takes_over_from_one_of_a_moment_before() {
+    for gap_ms in [1000, 2000, 3000] {
+        let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+        world.restore_from_seed(0);
+        world.wake(0);
+        world.run_for(gap_ms);
+        let later = world.start_twin(0, blank(&world));
+        stay(&mut world, 0);
+        world.run_for(10_000);
+        stay(&mut world, later);
+        assert_eq!(world.wallet(later).read_only(), None, "{gap_ms} ms later");
+    }
+}
+
+#[test]
 fn a_restore_that_has_waited_takes_over_from_an_earlier_one_whatever_that_ones_clock() {
     for ahead_ms in [0, 100_000, -100_000] {
         let mut world = World::new(Shape { phones: 2, ..Shape::default() });

@@ -77,7 +77,12 @@ impl Restore {
         if waited_ms <= FRESH_MS && age_ms >= waited_ms {
             return Some(false);
         }
-        let blocks = tip?.saturating_sub(height_of(generation)).saturating_sub(STALE_BLOCKS);
+        // Blocks are coarse, so within their error the clocks still decide.
+        let blocks = tip?.saturating_sub(height_of(generation));
+        let blocks = match age_ms >= waited_ms {
+            true => blocks.saturating_add(STALE_BLOCKS),
+            false => blocks.saturating_sub(STALE_BLOCKS),
+        };
         Some(u64::from(blocks).saturating_mul(block_ms) < waited_ms)
     }
 }
