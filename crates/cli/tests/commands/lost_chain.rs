@@ -80,11 +80,14 @@ fn the_disks_of_an_upgrade_that_was_called_off_do_not_join_the_next() {
             said if said.contains("another") => Ok(()),
             said => Err(said),
         });
+    }
+    eventually(|| {
         let said = machines.shell.feed("status", "").unwrap_or_else(|said| said);
-        assert!(
-            said.contains("as its disk is not its own") && !said.contains("is down or cut"),
-            "{said}"
-        );
+        let explained = said.matches("as its disk is not its own").count();
+        if explained == 2 && !said.contains("is down or cut") { Ok(()) } else { Err(said) }
+    });
+    // Each replica ends once its disk is gone.
+    for host in [1, 2] {
         fs::remove_dir_all(machines.path(host, DISKS[host])).unwrap();
     }
     machines.deploy("apply");
