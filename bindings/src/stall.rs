@@ -51,8 +51,9 @@ impl From<&tallyfern_wallet::Accepted> for AcceptedPayment {
 #[uniffi::export]
 impl Wallet {
     /// Calls off a payment that is not saved. True if this phone will never send it: it is `Cancelling`
-    /// until a sync has told the towers, and gives `Rejected`. False if its relay may have had it:
-    /// the next sync then gives `Rejected`, or `Saved` if it was too late.
+    /// until a sync has told the towers, and gives `Rejected`. One that was `Rejected` already stays so,
+    /// with its reason. False if its relay may have had it: the next sync then gives `Rejected`, or
+    /// `Saved` if it was too late.
     fn cancel_payment(&self, id: u64) -> Result<bool, WalletError> {
         Ok(self.change(|phone| phone.cancel(id))? != Cancellation::Undecided)
     }

@@ -14,6 +14,10 @@ struct Statement {
     days: Vec<Subtotal>,
     /// Oldest first.
     lines: Vec<StatementLine>,
+    /// Lines that an unchecked clock has dated after the period, though they may belong to it. They
+    /// are in no sum. If there are any, say that the statement may be incomplete until a sync.
+    #[uniffi(default = [])]
+    unplaced: Vec<StatementLine>,
 }
 
 /// `closing` is `opening + money_in - money_out - fees`.

@@ -160,6 +160,9 @@ pub async fn cancel(mut online: Online<'_>, &Cancel { id, .. }: &Cancel) -> anyh
         Cancellation::Cancelled => {
             online.printer.line(&Line::Stall(StallLine::Cancelled { id: Id(id) }))
         }
+        Cancellation::Rejected(reason) => {
+            online.printer.line(&Line::Rejected { id: Id(id), reason: reason.to_string() })
+        }
         Cancellation::Cancelling => store_cancellation(&mut online, id).await?,
         Cancellation::Undecided => {
             online.printer.line(&Line::Stall(StallLine::Cancelling { id: Id(id), stopped: false }));

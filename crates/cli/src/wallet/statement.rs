@@ -85,6 +85,10 @@ pub fn in_words(statement: &Statement, currency: Option<&Currency>) -> String {
         page.push(format!("That day: {}", totals(day)));
     }
     page.push(format!("\nIn all: {}\nClosing balance: {}", totals(total), money(total.closing)));
+    if let Some(warning) = statement.warning() {
+        page.push(format!("\nWarning: {warning}"));
+        page.extend(statement.unplaced.iter().map(line));
+    }
     page.join("\n")
 }
 

@@ -68,7 +68,10 @@ pub enum Error {
     OtherNetwork,
     #[error("this wallet has no payment with the id {0}")]
     UnknownPayment(u64),
-    #[error("the payment is {}, so it cannot be cancelled. Only its payee can give it back", .0.name())]
+    #[error("the payment is {}, so it cannot be cancelled. {}", .0.name(), match .0 {
+        PaymentStatus::Refunded => "Its money is back",
+        _ => "Only its payee can give it back",
+    })]
     TooLateToCancel(PaymentStatus),
     #[error(transparent)]
     Backup(#[from] BackupError),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tallyfern_wire::features::Features;
 use tallyfern_wire::payment::ticket::PaymentTicket;
+use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::purse::SealedTender;
 
 use super::{Error, PaymentStatus, Phone, Store};
@@ -16,6 +17,8 @@ use crate::{
 pub enum Cancellation {
     /// No money has moved, and none will.
     Cancelled,
+    /// It had ended for this other reason. No money has moved.
+    Rejected(Rejection),
     /// This phone will never send it, and its money is free. A restore would not know that until
     /// a sync or [`Phone::store_pages`] has told the towers.
     Cancelling,
@@ -102,7 +105,8 @@ impl Phone {
         self.finish_turn()?;
         let sent = self.store.known_order(id)?;
         match sent.stage {
-            OutgoingStage::Rejected(_) => Ok(Cancellation::Cancelled),
+            OutgoingStage::Rejected(Rejection::Cancelled) => Ok(Cancellation::Cancelled),
+            OutgoingStage::Rejected(reason) => Ok(Cancellation::Rejected(reason)),
             _ if sent.is_cancelling() => Ok(Cancellation::Cancelling),
             OutgoingStage::Queued => Ok(Cancellation::Undecided),
             _ if self.wallet.parts.purses.may_withhold(id) => {

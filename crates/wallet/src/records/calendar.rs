@@ -43,11 +43,15 @@ impl ToldDate {
         (EARLIEST_TRUE_MS..LATEST_TRUE_MS).contains(&unix_ms).then_some(Self { unix_ms, heard })
     }
 
+    fn earliest_ms(self, now: Clocks) -> u64 {
+        self.unix_ms.saturating_add(now.uptime_since(self.heard))
+    }
+
     /// In doubt it is the later time: the next word corrects a date that is ahead, and nothing
     /// corrects one that has fallen into a past day.
     fn date_ms(self, now: Clocks) -> u64 {
         let (wall_ms, walls_start_ms) = (now.unix_ms(), self.heard.unix_ms());
-        let by_boot = self.unix_ms.saturating_add(now.uptime_since(self.heard));
+        let by_boot = self.earliest_ms(now);
         let by_wall = match walls_start_ms < EARLIEST_TRUE_MS && wall_ms >= EARLIEST_TRUE_MS {
             true => wall_ms,
             false => self.unix_ms.saturating_add(wall_ms.saturating_sub(walls_start_ms)),
@@ -68,6 +72,11 @@ impl Calendar {
     pub fn measured_date_ms(self, now: Clocks) -> Option<u64> {
         let told = self.told.filter(|it| now.since(it.heard).is_some_and(Elapsed::is_measured))?;
         Some(told.date_ms(now))
+    }
+
+    /// The date for which the boot clock vouches. The true one is no earlier.
+    pub fn earliest_ms(self, now: Clocks) -> Option<u64> {
+        self.told.map(|it| it.earliest_ms(now))
     }
 
     /// Whether the date rests on more than a relay's word.

@@ -94,3 +94,29 @@ fn a_sale_in_notes_that_has_ended_is_repeated_as_any_payment_is() {
     assert!(market.ok(&format!("{pay} --id {id}")).contains("delivered"));
     market.fails(&pay, 3, "an equal order");
 }
+
+#[test]
+fn a_payment_that_was_rejected_is_not_said_to_be_cancelled() {
+    let market = Market::open();
+    let bob = market.invoice("bob");
+    market.ok(&format!("wallet pay -w alice {bob} 325 --id 7 --offline --send-within 1s"));
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    market.sync_until("alice", |_| market.statuses("alice") == ["rejected"]);
+    let said = market.json("wallet cancel -w alice 7");
+    assert!(matches!(&said[..], [it] if it["kind"] == "rejected"), "{said:?}");
+    assert_eq!(market.statuses("alice"), ["rejected"]);
+}
+
+#[test]
+fn an_equal_of_a_withdrawal_with_a_chosen_id_of_twelve_digits_is_only_refused() {
+    let market = Market::open();
+    let withdraw = format!("wallet withdraw -w alice 9000 {} --wait 90", address(&market, "bob"));
+    market.ok(&format!("{withdraw} --id 202701090001"));
+    let left = market.holds("alice", "spendable");
+    market.fails(
+        &withdraw,
+        3,
+        "as withdrawal 202701090001, and is withdrawn. Nothing more was paid",
+    );
+    assert_eq!(market.holds("alice", "spendable"), left);
+}

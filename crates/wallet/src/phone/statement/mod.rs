@@ -21,6 +21,9 @@ pub struct Statement {
     pub days: Vec<Subtotal>,
     /// Oldest first.
     pub lines: Vec<StatementLine>,
+    /// Lines that a clock has dated after the period, though they may belong to it. They are in no
+    /// sum. A sync checks the clock.
+    pub unplaced: Vec<StatementLine>,
 }
 
 /// `closing` is `opening + money_in - money_out - fees`.
@@ -148,11 +151,15 @@ impl Store {
             return Err(Error::BeforeHistory(first.day().into()));
         }
 
-        let within = all.into_iter().take_while(|(at_ms, _)| period.day_of(*at_ms) <= last_day);
-        let lines = Vec::from_iter(within.scan(opening, |balance, (_, line)| {
+        let within = all.partition_point(|(at_ms, _)| period.day_of(*at_ms) <= last_day);
+        if period.is_surely_over(self.unchecked_since_ms()?) {
+            all.truncate(within);
+        }
+        let mut lines = Vec::from_iter(all.into_iter().scan(opening, |balance, (_, line)| {
             *balance += line.change();
             Some(StatementLine { balance: *balance, ..line })
         }));
+        let unplaced = lines.split_off(within);
         let of_day = |lines: &[StatementLine]| {
             let first = &lines[0];
             Subtotal::new(
@@ -166,11 +173,24 @@ impl Store {
             total: Subtotal::new(days.map(|it| it.to_string()), opening, &lines),
             days: lines.chunk_by(|a, b| a.day() == b.day()).map(of_day).collect(),
             lines,
+            unplaced,
         })
     }
 }
 
 impl Statement {
+    /// What a reader must be told if there are [`Self::unplaced`] lines.
+    pub fn warning(&self) -> Option<String> {
+        let (first, last) = self.unplaced.first().zip(self.unplaced.last())?;
+        Some(format!(
+            "This statement may be incomplete. An unchecked clock has dated {} more of the wallet's \
+             lines from {} to {}, and they may belong here. Sync, and ask again.",
+            self.unplaced.len(),
+            first.day(),
+            last.day()
+        ))
+    }
+
     /// Each day that has lines.
     pub fn by_day(&self) -> impl Iterator<Item = (&Subtotal, &[StatementLine])> {
         self.days.iter().zip(self.lines.chunk_by(|a, b| a.day() == b.day()))

@@ -11,6 +11,7 @@ pub struct Period {
     first: Date,
     last: Date,
     zone: TimeZone,
+    today_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -50,11 +51,18 @@ impl Period {
         };
         let last = date(last, zone.to_datetime(moment(today_ms)).date())?;
         let first = date(first, last)?;
-        if first <= last { Ok(Self { first, last, zone }) } else { Err(PeriodError::Backwards) }
+        (first <= last)
+            .then_some(Self { first, last, zone, today_ms })
+            .ok_or(PeriodError::Backwards)
     }
 
     pub(super) fn days(&self) -> [Date; 2] {
         [self.first, self.last]
+    }
+
+    /// Whether it had ended before today, and before the wall clock alone began to date lines.
+    pub(super) fn is_surely_over(&self, unchecked_since_ms: Option<u64>) -> bool {
+        self.last < self.day_of(unchecked_since_ms.unwrap_or(u64::MAX).min(self.today_ms))
     }
 
     pub(super) fn start_ms(&self) -> u64 {

@@ -64,6 +64,11 @@ impl Statement {
             row([&day.last_day, "day", ""], amounts, Default::default());
         }
         row([&self.total.last_day, "closing", ""], only(self.total.closing), Default::default());
+        if let Some(warning) = self.warning() {
+            let mut texts: [String; 6] = Default::default();
+            texts[5] = warning;
+            row([&self.total.last_day, "warning", ""], [None; 6], texts);
+        }
         String::from_utf8(sheet.into_inner().expect("memory takes it all"))
             .expect("its cells are text")
     }

@@ -27,8 +27,13 @@ fn write(rig: &mut Rig, hours: i64, mut turn: Turn, transfers: &[Transfer]) {
 }
 
 fn statement(rig: &Rig, first: u8, last: u8, zone: &str) -> Statement {
-    let [first, last] = [first, last].map(|day| format!("2027-01-{day}"));
-    rig.phone.store.statement(&Period::new(Some(&first), Some(&last), Some(zone)).unwrap()).unwrap()
+    statement_as_of(EVENING_MS + 1000 * HOUR_MS, rig, [first, last], zone)
+}
+
+fn statement_as_of(today_ms: u64, rig: &Rig, days: [u8; 2], zone: &str) -> Statement {
+    let [first, last] = days.map(|day| format!("2027-01-{day}"));
+    let period = Period::as_of(today_ms, Some(&first), Some(&last), Some(zone));
+    rig.phone.store.statement(&period.unwrap()).unwrap()
 }
 
 fn figures(it: &Subtotal) -> [i64; 4] {

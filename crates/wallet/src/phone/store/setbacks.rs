@@ -49,6 +49,9 @@ pub(super) struct Setbacks {
     /// No line is dated after the last ones. A restore or an earlier release can leave some that are.
     #[serde(with = "upgrade::added_since_0_8")]
     is_in_order: bool,
+    /// While only the wall clock dates lines: the last date that had more behind it.
+    #[serde(with = "upgrade::added_since_0_8")]
+    unchecked_since_ms: Option<u64>,
 }
 
 impl Setbacks {
@@ -93,6 +96,16 @@ impl Setbacks {
         Ok(is_any_ahead.then(|| last_ms - first_ms))
     }
 
+    fn note_unchecked_clock(&mut self, rows: &Connection, now: Clocks) -> Result<(), Problem> {
+        if self.calendar.measured_date_ms(now).is_some() {
+            self.unchecked_since_ms = None;
+        } else if self.unchecked_since_ms.is_none() {
+            let last_ms = Some(self.last_time(rows)?).filter(|&it| it > 0);
+            self.unchecked_since_ms = last_ms.max(self.calendar.earliest_ms(now));
+        }
+        Ok(())
+    }
+
     fn set_future_lines_back(
         &mut self,
         connection: &Connection,
@@ -126,6 +139,11 @@ impl Store {
         at(&self.path, || Ok(self.setbacks()?.calendar.date_ms(clock::read())))
     }
 
+    /// A line that is dated after this may be from any time since.
+    pub(in crate::phone) fn unchecked_since_ms(&self) -> Result<Option<u64>, Error> {
+        at(&self.path, || Ok(self.setbacks()?.unchecked_since_ms))
+    }
+
     /// Lets `hear` change the calendar, sets back what that shows to be in the future, and gives the date.
     pub(in crate::phone) fn check_date(
         &self,
@@ -135,6 +153,7 @@ impl Store {
         self.change_setbacks(|setbacks| {
             hear(&mut setbacks.calendar);
             setbacks.set_future_lines_back(&self.connection, now)?;
+            setbacks.note_unchecked_clock(&self.connection, now)?;
             Ok(setbacks.calendar.date_ms(now))
         })
     }

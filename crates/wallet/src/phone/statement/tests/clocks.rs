@@ -69,6 +69,13 @@ impl Device {
         self.book(number, IncomingStage::Pending)
     }
 
+    /// The day's takings, and the amounts of its unplaced lines.
+    fn day(&self, day: u8) -> (i64, Vec<i64>) {
+        let it = statement_as_of(self.date_ms(|_| {}), &self.rig, [day; 2], "UTC");
+        assert_eq!(it.to_csv(None).contains(",warning,"), !it.unplaced.is_empty());
+        (it.total.money_in, it.unplaced.iter().map(|line| line.amount).collect())
+    }
+
     fn takings<const N: usize>(&self, days: [u8; N]) -> [i64; N] {
         days.map(|day| statement(&self.rig, day, day, "UTC").total.money_in)
     }
@@ -173,4 +180,31 @@ fn a_line_that_the_diary_dates_in_the_future_counts_from_the_restore() {
     write(&mut it.rig, 0, recalled, &[]);
     it.date_ms(|_| {});
     assert_eq!(it.takings([15]), [30]);
+}
+
+#[test]
+fn a_statement_lists_what_a_clock_that_was_set_forward_has_dated_later() {
+    for fast_by in [5, WEEK, YEAR] {
+        let mut it = Device::new();
+        it.sync().sell(10).at(1, fast_by).sell(50);
+        assert_eq!(it.day(15), (10, vec![50]), "the clock is fast by {fast_by}");
+        it.at(2, 0).boot().sell(70);
+        assert_eq!(it.day(15), (10, vec![50, 70]), "it was put right after a reboot");
+        assert_eq!(it.day(14), (0, vec![]), "that day was over before");
+        assert_eq!(it.at(3, 0).sync().day(15), (130, vec![]));
+    }
+}
+
+#[test]
+fn a_line_stays_unplaced_though_its_wrong_date_has_passed() {
+    let mut it = Device::new();
+    it.sync().at(1, 24).sell(50);
+    assert_eq!(it.at(72, 24).day(15), (0, vec![50]));
+}
+
+#[test]
+fn a_day_that_a_checked_clock_has_ended_has_no_unplaced_line() {
+    let mut it = Device::new();
+    it.sync().sell(10).at(24, 0).sell(20).at(25, 0).boot().sell(30);
+    assert_eq!([it.day(15), it.day(16)], [(10, vec![]), (50, vec![])]);
 }
