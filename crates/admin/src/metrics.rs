@@ -194,15 +194,17 @@ impl Page<'_> {
         self.traffic(&leader.traffic)
     }
 
-    fn traffic(&mut self, Traffic { paid, saved }: &Traffic) -> fmt::Result {
+    fn traffic(&mut self, Traffic { paid, saved, stored }: &Traffic) -> fmt::Result {
         let help = "The payments whose waits to be paid are in `wait_seconds`.";
         self.metric("payments_timed", help, MetricType::Counter)?
             .encode_counter::<NoLabelSet, _, u64>(&paid.latencies().count(), None)?;
         let help = "From the payer's hello, or a later offer, until `saved` leaves.";
         self.histogram("pay_to_saved_seconds", help, saved.latencies())?;
-        let help = "Both waits' sums, by step and by the relay or group that was waited for.";
+        let help = "From a phone's record or page until a quorum of towers has answered.";
+        self.histogram("storing_at_towers_seconds", help, stored.latencies())?;
+        let help = "The waits' sums, by step and by the relay or group that was waited for.";
         let mut metric = self.metric("wait_seconds", help, MetricType::Counter)?;
-        for (name, wait) in [("paid", paid), ("saved", saved)] {
+        for (name, wait) in [("paid", paid), ("saved", saved), ("stored", stored)] {
             for (holdup, ms) in wait.holdups().iter() {
                 let on = match holdup {
                     Holdup::Trunk(relay) => relay.to_string(),

@@ -121,17 +121,24 @@ pub struct Traffic {
     pub paid: Wait,
     /// From the payer's hello, or the offer if that was tapped later, until `saved` leaves.
     pub saved: Wait,
+    /// For each record and page of a phone, from the relay until a quorum of towers has answered.
+    pub stored: Wait,
 }
 
 impl Traffic {
     pub fn add(&mut self, other: &Self) {
         self.paid.add(&other.paid);
         self.saved.add(&other.saved);
+        self.stored.add(&other.stored);
     }
 
     /// What has been added since `earlier`, a copy of the same totals.
     pub fn since(&self, earlier: &Self) -> Self {
-        Self { paid: self.paid.since(&earlier.paid), saved: self.saved.since(&earlier.saved) }
+        Self {
+            paid: self.paid.since(&earlier.paid),
+            saved: self.saved.since(&earlier.saved),
+            stored: self.stored.since(&earlier.stored),
+        }
     }
 }
 

@@ -32,6 +32,7 @@ pub enum Fault {
     ShortOfFunds,
     PastLossBound,
     PhonesWaiting,
+    Unpaid,
     QuotaFilling,
     RelayTooLarge,
     NoPushes,
@@ -65,6 +66,7 @@ impl Fault {
                     | SlowDisk
                     | LinkDown
                     | PhonesWaiting
+                    | Unpaid
             )
     }
 
@@ -214,6 +216,10 @@ impl Fault {
             Self::PhonesWaiting => (
                 "They are paid late. What passes its cutoff meanwhile is refunded.",
                 "Mend any cause above. If there is none, check the relay's load, and add hosts or relays.",
+            ),
+            Self::Unpaid => (
+                "No money is lost. A held payment that passes its cutoff meanwhile is refunded.",
+                "No node shows a cause now. Look at the waits, the relays' funds and settings, and their logs. This is listed until those users are served.",
             ),
             Self::QuotaFilling => (
                 "A full tower refuses records, which stops payments.",

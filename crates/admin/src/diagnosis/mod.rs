@@ -21,7 +21,7 @@ pub struct Diagnosis {
     pub detours: Vec<String>,
     /// Why each leader that was handed the lead has it.
     pub moves: Vec<String>,
-    /// Both waits with their slowest steps, and the capacity that is left.
+    /// The waits with their slowest steps, and the capacity that is left.
     pub waits: Vec<String>,
     #[serde(skip)]
     lacks_quorum: bool,
@@ -60,6 +60,10 @@ impl Diagnosis {
         }
         problems::find(overview, places, &mut diagnosis);
         waits::find(overview, &mut diagnosis);
+        // Whatever the warning is about, all is not well beside it.
+        if diagnosis.service.warns() && diagnosis.is_well() {
+            diagnosis.add(Fault::Unpaid, diagnosis.service.cause());
+        }
         diagnosis
     }
 
@@ -121,7 +125,6 @@ impl Diagnosis {
     }
 
     pub fn is_urgent(&self) -> bool {
-        let is_paid = self.service.paid == Paid::Everybody || self.service.is_only_unseen();
-        !is_paid || self.findings.iter().any(|it| it.is_urgent)
+        self.service.warns() || self.findings.iter().any(|it| it.is_urgent)
     }
 }

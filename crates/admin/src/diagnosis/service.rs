@@ -96,6 +96,18 @@ impl Service {
             && self.gave_up.phones == 0
     }
 
+    /// Whether it says that users are not paid, or may not be.
+    pub fn warns(&self) -> bool {
+        self.paid != Paid::Everybody && !self.is_only_unseen()
+    }
+
+    /// The warning, as a problem is worded.
+    pub(super) fn cause(&self) -> String {
+        let warning = self.to_string();
+        let cause = warning.split_once(": ").map_or(&*warning, |(_, cause)| cause);
+        cause.trim_end_matches('.').into()
+    }
+
     fn doubt(&self) -> String {
         if let Some(nodes) = self.doubted {
             return format!("Users may not be paid: too few of {nodes} answer and are sound.");

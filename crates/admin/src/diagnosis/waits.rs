@@ -9,7 +9,11 @@ use crate::{Latencies, Overview, Report, Slowest, Status, Traffic, Wait};
 const SLOW_STEP_MS: u64 = 1000;
 
 type Kind = (&'static str, fn(&Traffic) -> &Wait);
-const KINDS: [Kind; 2] = [("Wake to paid", |it| &it.paid), ("Pay to saved", |it| &it.saved)];
+const KINDS: [Kind; 3] = [
+    ("Wake to paid", |it| &it.paid),
+    ("Pay to saved", |it| &it.saved),
+    ("Storing at towers, for which `pay` and `sync` stay on,", |it| &it.stored),
+];
 
 fn statuses(overview: &Overview) -> impl Iterator<Item = (&Report, &Status)> {
     overview.reports().filter_map(|report| Some((report, report.status.as_ref()?)))

@@ -42,7 +42,7 @@ fn a_payee_counts_as_unpaid_while_it_waits_and_as_a_doubt_once_it_has_given_up()
     expect("/phones_online", 0);
     expect("/phones_gave_up/payments", 1);
     assert_eq!(status(&shell)["service"]["paid"], "unknown");
-    let said = shell.feed("status", "").unwrap_or_else(|said| said);
+    let said = shell.feed("status", "").expect_err("all is well beside a warning");
     assert!(said.contains("Users may not be paid") && said.contains("gave up"), "{said}");
     let row = said.lines().find(|it| it.starts_with("relay-1")).unwrap();
     assert!(row.contains(" > "), "the wait is left out of the p99: {said}");

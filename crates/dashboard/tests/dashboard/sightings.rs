@@ -33,6 +33,8 @@ fn a_phone_that_has_left_shows_neither_that_users_are_paid_nor_that_they_are_not
     let nodes = Nodes::start(1, 1);
     nodes.edit_leader("relay-0.0", |it| it.phones_gave_up = Waiting { phones: 90, payments: 90 });
     assert_eq!(nodes.diagnosis().service.paid, Paid::Unknown);
+    let page = page_of(&nodes);
+    assert!(page.contains("may not be paid") && !page.contains("All is well"), "{page}");
 }
 
 #[test]

@@ -212,8 +212,8 @@ handler! {
 
 handler! {
     carry_to_towers: CarryToTowersHandler;
-    changes channels, rollback, sessions, towers;
-    lends closes, gauges, liquidity, loans, mail, payments, peers, receipts;
+    changes channels, gauges, rollback, sessions, towers;
+    lends closes, liquidity, loans, mail, payments, peers, receipts;
     reads chain, forwardings, members, notes, recent, releases;
     calls take_reveal;
 }

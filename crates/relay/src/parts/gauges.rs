@@ -2,6 +2,7 @@
 
 mod rejections;
 mod stopwatches;
+mod uploads;
 
 use std::collections::BTreeMap;
 

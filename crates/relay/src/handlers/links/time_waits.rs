@@ -8,6 +8,7 @@ use crate::parts::gauges::{Goal, Stage};
 use crate::parts::mail::{Mail, Mailbox};
 use crate::parts::payments::Payments;
 use crate::parts::sessions::{Session, Splice};
+use crate::timing::PHONE_ANSWER_MS;
 
 impl TimeWaitsHandler<'_> {
     pub fn time_waits(&mut self, connection: ConnectionId) {
@@ -30,12 +31,14 @@ impl TimeWaitsHandler<'_> {
                 .map(|(group, has_reveal)| (Stage::Idle(Holdup::Towers(Some(group))), has_reveal)),
             now_ms,
         };
-        let opening = (!session.is_ready()).then(|| scene.first_flight());
+        let first = scene.first_flight();
+        let opening = (!session.is_ready() || matches!(first, Stage::Idle(_))).then_some(first);
+        let answer_ms = session.presence().round_trip_ms() + PHONE_ANSWER_MS;
         let stage = |goal, hash: &_| match goal {
             Goal::Paid => scene.of_letter(scene.mail.get(hash)?),
             Goal::Saved => scene.of_offer(hash),
         };
-        self.gauges.stopwatches_mut().look(connection, opening, stage, now_ms);
+        self.gauges.stopwatches_mut().look(connection, (opening, answer_ms), stage, now_ms);
     }
 }
 

@@ -5,7 +5,10 @@ use std::mem;
 
 use tallyfern_admin::{Holdup, Holdups, Traffic};
 use tallyfern_wire::limits::MAX_BATCH;
-use tallyfern_wire::{ConnectionId, PaymentHash};
+use tallyfern_wire::tower::RequestId;
+use tallyfern_wire::{ConnectionId, GroupId, PaymentHash};
+
+use super::uploads::Uploads;
 
 /// About a minute's.
 const REMEMBERED_COMMITS: usize = 4096;
@@ -35,6 +38,7 @@ pub(crate) enum Goal {
 #[derive(Default)]
 pub(crate) struct Stopwatches {
     sessions: BTreeMap<ConnectionId, Watches>,
+    uploads: Uploads,
     commits: Commits,
     totals: Totals,
 }
@@ -43,6 +47,8 @@ pub(crate) struct Stopwatches {
 struct Watches {
     /// Runs from the hello until the phone has said all that it woke to say.
     opening: Option<Watch>,
+    /// A phone that has had its height late has said all by then.
+    opening_ends_ms: Option<u64>,
     /// By [`Goal`].
     payments: [BTreeMap<PaymentHash, Watch>; 2],
     next_look_ms: u64,
@@ -77,6 +83,10 @@ impl Watch {
         self.spent.add(holdup, took_ms - commit_ms);
         self.since_ms = now_ms;
     }
+}
+
+fn has_given_up(spent: &Holdups) -> bool {
+    spent.iter().map(|(_, ms)| ms).sum::<u64>() >= GIVEN_UP_MS
 }
 
 /// For each commit, when its oldest turn was taken and when it came.
@@ -138,11 +148,30 @@ impl Stopwatches {
 
     /// What a phone wakes to, and what it wakes with, has waited since its hello.
     pub fn start(&mut self, connection: ConnectionId, goal: Goal, hash: PaymentHash, now_ms: u64) {
-        let Watches { opening, payments, .. } = self.sessions.entry(connection).or_default();
+        let Watches { opening, opening_ends_ms, payments, .. } =
+            self.sessions.entry(connection).or_default();
+        opening.take_if(|_| opening_ends_ms.is_some_and(|ms| ms < now_ms));
         let watches = &mut payments[goal as usize];
         if matches!(goal, Goal::Paid) || watches.len() < MAX_TIMED_OFFERS {
             let new = || opening.clone().unwrap_or(Watch::new(Holdup::Phone, now_ms));
             watches.entry(hash).or_insert_with(new);
+        }
+    }
+
+    /// Whether the phone has yet to say all that it woke to say.
+    pub fn is_opening(&self, connection: ConnectionId) -> bool {
+        self.sessions.get(&connection).is_some_and(|it| it.opening.is_some())
+    }
+
+    pub fn on_upload(&mut self, ids: (ConnectionId, RequestId), to: (GroupId, usize), now_ms: u64) {
+        if let Some(spent) = self.uploads.on_carried(ids, to, now_ms) {
+            self.totals.at(now_ms).stored.record(&spent);
+        }
+    }
+
+    pub fn on_tower_answer(&mut self, ids: (ConnectionId, RequestId), now_ms: u64) {
+        if let Some(spent) = self.uploads.on_answer(ids, now_ms) {
+            self.totals.at(now_ms).stored.record(&spent);
         }
     }
 
@@ -158,11 +187,11 @@ impl Stopwatches {
         self.sessions.get(&connection).is_some_and(|it| it.next_look_ms <= now_ms)
     }
 
-    /// A watch whose stage is `None` has nothing left to wait for.
+    /// A watch whose stage is `None` has nothing left to wait for. The phone answers within `answer_ms`.
     pub fn look(
         &mut self,
         connection: ConnectionId,
-        opening: Option<Stage>,
+        (mut opening, answer_ms): (Option<Stage>, u64),
         stage: impl Fn(Goal, &PaymentHash) -> Option<Stage>,
         now_ms: u64,
     ) {
@@ -170,6 +199,14 @@ impl Stopwatches {
         let goes_on = |watch: &mut Watch, stage: Option<Stage>| {
             stage.map(|stage| watch.enter(stage, &self.commits, now_ms)).is_some()
         };
+        // What the phone could not offer without a height comes in its answer to that.
+        let is_for_height = |it: &Watch| matches!(it.stage, Stage::Idle(Holdup::Towers(_)));
+        if opening.is_none() && watches.opening.as_ref().is_some_and(is_for_height) {
+            watches.opening_ends_ms = Some(now_ms + answer_ms);
+        }
+        if watches.opening_ends_ms.is_some_and(|ms| now_ms <= ms) {
+            opening = opening.or(Some(Stage::Asked(Holdup::Phone, 0)));
+        }
         watches.opening.take_if(|watch| !goes_on(watch, opening));
         for goal in [Goal::Paid, Goal::Saved] {
             watches.payments[goal as usize].retain(|hash, watch| goes_on(watch, stage(goal, hash)));
@@ -200,11 +237,14 @@ impl Stopwatches {
 
     /// The longest waits are those that never end, so they must count too.
     pub fn on_gone(&mut self, connection: ConnectionId, now_ms: u64) {
+        for spent in self.uploads.on_gone(connection, now_ms).filter(has_given_up) {
+            self.totals.at(now_ms).stored.record(&spent);
+        }
         let Some(Watches { payments, .. }) = self.sessions.remove(&connection) else { return };
         for (goal, watches) in [Goal::Paid, Goal::Saved].into_iter().zip(payments) {
             for mut watch in watches.into_values() {
                 watch.lap(&self.commits, now_ms);
-                if watch.spent.iter().map(|(_, ms)| ms).sum::<u64>() >= GIVEN_UP_MS {
+                if has_given_up(&watch.spent) {
                     self.totals.record(goal, &watch.spent, now_ms);
                 }
             }
@@ -233,7 +273,7 @@ mod tests {
         let mut watches = Stopwatches::default();
         watches.on_let_in(PHONE, 0, 70);
         watches.start(PHONE, Goal::Paid, HASH, 70);
-        watches.look(PHONE, None, |_, _| Some(Stage::Asked(Holdup::Phone, 0)), 100);
+        watches.look(PHONE, (None, 0), |_, _| Some(Stage::Asked(Holdup::Phone, 0)), 100);
         watches
     }
 

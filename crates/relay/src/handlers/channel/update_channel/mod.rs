@@ -22,7 +22,12 @@ use crate::parts::signatures::Counterparty;
 impl UpdateChannelHandler<'_> {
     pub fn on_offer(&mut self, connection: ConnectionId, offer: Offer) -> Result<(), Violation> {
         let now_ms = self.context.now_ms;
-        self.gauges.stopwatches_mut().start(connection, Goal::Saved, offer.face.hash, now_ms);
+        // Otherwise the phone has waited for its height, and the relay has not seen for how long.
+        if self.sessions[&connection].presence().has_towers()
+            || self.gauges.stopwatches().is_opening(connection)
+        {
+            self.gauges.stopwatches_mut().start(connection, Goal::Saved, offer.face.hash, now_ms);
+        }
         let (bucket, version) = offer.bucket;
         match version == self.forwardings.version(bucket) {
             true => self.sessions[&connection].agenda_mut().add_offer(offer),

@@ -78,6 +78,7 @@ impl CarryToTowersHandler<'_> {
             return Ok(());
         };
         let haste = if reveal.is_some() { Haste::Now } else { self.haste_of_keeping() };
+        self.time_upload(connection, RequestId { session: connection.0, number: request }, group);
         self.forward((connection, request), group, (reveal, haste), |request, ticket, place| {
             ToTower::Upload {
                 request,
@@ -88,6 +89,11 @@ impl CarryToTowersHandler<'_> {
             }
         });
         Ok(())
+    }
+
+    fn time_upload(&mut self, connection: ConnectionId, request: RequestId, group: GroupId) {
+        let to = (group, self.settings.directory.quorum(group));
+        self.gauges.stopwatches_mut().on_upload((connection, request), to, self.context.now_ms);
     }
 
     /// For what towers only have to keep. A quiet relay has nothing that it could ride on.
@@ -143,6 +149,8 @@ impl CarryToTowersHandler<'_> {
     }
 
     pub fn on_tower_answer(&mut self, tower: TowerId, answer: FromTower) {
+        let asker = ConnectionId(answer.request.session & !pages::PAGE_SESSION);
+        self.gauges.stopwatches_mut().on_tower_answer((asker, answer.request), self.context.now_ms);
         if self.on_page_answer(answer.request, tower, answer.attestation) {
             return;
         }

@@ -14,7 +14,7 @@ use crate::parts::channels::Party;
 use crate::parts::towers::{Cargo, PaidFrom};
 
 /// Marks a page's request on the towers' links, where no session's number is so high.
-const PAGE_SESSION: u64 = 1 << 63;
+pub(super) const PAGE_SESSION: u64 = 1 << 63;
 
 impl CarryToTowersHandler<'_> {
     pub fn carry_page(
@@ -36,6 +36,7 @@ impl CarryToTowersHandler<'_> {
             return Ok(());
         };
         let request = RequestId { session: connection.0 | PAGE_SESSION, number };
+        self.time_upload(connection, request, group);
         let write = DiaryRequest::Write { request, ticket, is_earned, upload };
         let (message, haste) = (ToTower::Diary(Box::new(write)), self.haste_of_keeping());
         for tower in directory.group(group) {
