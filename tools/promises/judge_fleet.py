@@ -45,6 +45,22 @@ def adds_up(amounts: list[int], total: int) -> bool:
     return total >= 0 and bool(sums >> total)
 
 
+def tower_groups(towers: int) -> list[set[str]]:
+    """As docs/scripts.md gives them."""
+    groups, fives = divmod(towers, 4)
+    if fives <= groups:
+        places = [group for group in range(groups) for _ in range(4 + (group < fives))]
+    else:
+        groups = max(towers // 3, 1)
+        places = [n // 3 if n < 3 * groups else n % 3 % groups for n in range(towers)]
+    return [{f"tower-{n}" for n, it in enumerate(places) if it == group} for group in range(groups)]
+
+
+def has_quorum(group: set[str], down: set[str]) -> bool:
+    """A claim takes two towers, and a witness too in a group of four or five."""
+    return len(group - down) >= min(len(group), 2) + (len(group) >= 4)
+
+
 class FleetJudge:
     def __init__(self, record: dict[str, Any], verdict: Verdict) -> None:
         self.verdict, self.chain, self.crashes = verdict, record["chain"], record["crashes"]
@@ -112,11 +128,7 @@ class FleetJudge:
             )
             if "chain" in down:
                 outages["chain"].append((fault["t"], until, "the chain was down"))
-            size = 3 if self.world["towers"] % 4 else 4
-            if any(
-                sum(f"tower-{n}" in down for n in range(first, first + size)) > 1
-                for first in range(0, self.world["towers"], size)
-            ):
+            if not all(has_quorum(group, down) for group in tower_groups(self.world["towers"])):
                 outages["towers"].append((fault["t"], until, "towers were down"))
             for relay in (f"relay-{n}" for n in range(self.world["relays"])):
                 if sum(node.startswith(f"{relay}.") for node in cut_off) > 1:

@@ -7,6 +7,7 @@ from typing import Any
 
 Line = dict[str, Any]
 MARGIN = 1200  # From a payment's cutoff to its expiry.
+ONE_GROUP = [f"tower-{n}" for n in range(4)]
 ODD_LINKS: list[Line] = [{}, {"udp": False}, {"mtu": 1280}, {"fade_ms": 200}]
 
 
@@ -15,7 +16,7 @@ class Script:
         self.rng = random.Random(f"{name}/{seed}")
         self.world: Line = {
             "relays": 4,
-            "towers": 6,
+            "towers": 8,
             "block_ms": 2000,
             "penalty_window": 60,
             "margins": "long",
@@ -160,7 +161,7 @@ def day(seed: int) -> list[Line]:
     s.pause(70, 8, "chain")
     s.down(99, 6, f"{d}.leader")
     s.at(108, "breach", relay=int(a[-1]), channels=60)
-    for tower in range(6):
+    for tower in range(8):
         s.down(118, 6, f"tower-{tower}")
     s.at(128, "reorg", depth=rng.choice([1, 3]))
     s.cut(132, 6, [c], [a, b, d])
@@ -173,7 +174,7 @@ def slow(seed: int) -> list[Line]:
 
     Only relay 1 has a fault: its leader dies.
     """
-    s = Script("slow", seed, phones=900, relays=3, towers=3, phone_inbound=50_000)
+    s = Script("slow", seed, phones=900, relays=3, towers=4, phone_inbound=50_000)
     rng, payers, calm, shaken = (
         s.rng,
         itertools.cycle(s.phones_at(0)),
@@ -218,7 +219,7 @@ def slow(seed: int) -> list[Line]:
 
 def cutoff(seed: int) -> list[Line]:
     """Races at the cutoff, short wakes before it, closes in mid-update, and a stalled chain."""
-    s = Script("cutoff", seed, phones=800, towers=3, links="frames")
+    s = Script("cutoff", seed, phones=800, towers=4, links="frames")
     rng, pools = s.rng, [iter(s.phones_at(relay)) for relay in range(4)]
     payers = itertools.cycle(list(itertools.islice(pools[0], 40)))
     # Payees wake before the cutoff (block 8, at 16 s), for just long enough to send a hello, or a
@@ -287,11 +288,11 @@ def breach(seed: int) -> list[Line]:
         s.stay(t, 7, payer)
         s.pay(t + 0.5, payer, victim, rng.randint(1000, 90_000))
         s.pay(t + 3, payer, victim, rng.randint(1000, 90_000))
-    survivors = (rng.randrange(3), 3 + rng.randrange(3))
+    survivors = (rng.randrange(4), 4 + rng.randrange(4))
     s.at(5, "snapshot", node=f"tower-{survivors[0]}")
     s.down(22, 1, f"tower-{survivors[0]}", "old")
     s.down(22, 1, f"tower-{survivors[1]}", "empty")
-    for tower in set(range(6)) - set(survivors):
+    for tower in set(range(8)) - set(survivors):
         s.down(35, 38, f"tower-{tower}")
     s.at(37, "breach", relay=0, channels=400)
     return s.end(75)
@@ -302,7 +303,7 @@ def reveals(seed: int) -> list[Line]:
 
     They are back after it. Relay 1 is down in between, and relay 2 stays up.
     """
-    s = Script("reveals", seed, phones=270, relays=3, towers=3, links="frames")
+    s = Script("reveals", seed, phones=270, relays=3, towers=4, links="frames")
     payers, pools = (
         itertools.cycle(s.phones_at(0)),
         {relay: iter(s.phones_at(relay)) for relay in (1, 2)},
@@ -318,7 +319,7 @@ def reveals(seed: int) -> list[Line]:
 
 def leader_loses(name: str, seed: int, others: list[str]) -> list[Line]:
     """Only relay 0's leader loses a link, for 50 s. Its followers keep theirs."""
-    s = Script(name, seed, phones=60, relays=2, towers=3, block_ms=1000, links="frames")
+    s = Script(name, seed, phones=60, relays=2, towers=4, block_ms=1000, links="frames")
     for phone in range(50):  # The last ten sleep, so that their payments are refunded in the cut.
         t = s.rng.uniform(0, 2)
         s.stay(t, 55 - t, phone)
@@ -332,7 +333,7 @@ def leader_loses(name: str, seed: int, others: list[str]) -> list[Line]:
 
 def slow_leader(seed: int) -> list[Line]:
     """Relay 0's leader hears the chain 3 to 4 s late: too late to trust, and too soon to miss."""
-    s = Script("slow-leader", seed, phones=40, relays=2, towers=3, links="frames")
+    s = Script("slow-leader", seed, phones=40, relays=2, towers=4, links="frames")
     for phone in range(40):
         s.stay(0, 55, phone)
         payee = (phone + s.rng.randrange(1, 40)) % 40
@@ -343,7 +344,7 @@ def slow_leader(seed: int) -> list[Line]:
 
 def speeds(seed: int) -> list[Line]:
     """Far payees wake to one payment each. Then near payers pay on, while their leaders fail."""
-    s = Script("speeds", seed, phones=80, relays=2, towers=3)
+    s = Script("speeds", seed, phones=80, relays=2, towers=4)
     for phone in range(40):
         s.pay(-0.001, s.rng.randrange(40, 80), phone, s.rng.randint(1, 5000))
         s.stay(s.rng.uniform(2, 8), 11, phone, rtt_ms=s.rng.choice([300, 600, 1000]))
@@ -360,14 +361,14 @@ def speeds(seed: int) -> list[Line]:
 def slow_towers(seed: int) -> list[Line]:
     """Sleepers are breached, while every tower hears the chain over 3 s late."""
     s = Script(
-        "slow-towers", seed, phones=20, relays=2, towers=3, penalty_window=30, links="frames"
+        "slow-towers", seed, phones=20, relays=2, towers=4, penalty_window=30, links="frames"
     )
     for victim, payer in zip(s.phones_at(0), s.phones_at(1), strict=True):
         for phone in (victim, payer):
             s.stay(0, 7, phone)
         for t in (0.5, 3):
             s.pay(t, payer, victim, s.rng.randint(1000, 90_000))
-    for tower in range(3):
+    for tower in range(4):
         s.at(8, "delay", to="chain", ms=s.rng.randint(3100, 4000), **{"from": f"tower-{tower}"})
     s.at(14, "breach", relay=0, channels=10)
     return s.end(80)
@@ -383,7 +384,7 @@ def void_splice(seed: int) -> list[Line]:
         seed,
         phones=6,
         relays=2,
-        towers=3,
+        towers=4,
         penalty_window=30,
         phone_inbound=20_000,
         rtt_ms=50,
@@ -406,7 +407,7 @@ def letters(seed: int) -> list[Line]:
 
     The cutoff comes within 30 s of the wake, so P3 excuses those that cannot be paid.
     """
-    s = Script("letters", seed, phones=400, towers=3, links="frames")
+    s = Script("letters", seed, phones=400, towers=4, links="frames")
     for shop, relay in ((1, 0), (5, 3)):
         for payer in s.phones_at(relay) + s.rng.sample(s.phones_at(2), 10):
             s.pay(-0.001, payer, shop, s.rng.randint(1, 3000), expires_at=MARGIN + 18)
@@ -439,7 +440,7 @@ def stalls(seed: int) -> list[Line]:
     Relay 1 falls silent, and then forgets what it had not read, so towers must claim for sleepers.
     Relay 2 loses the payers' relay, and has no verdicts. Relay 3 loses its payees in mid-claim.
     """
-    s = Script("stalls", seed, phones=2400, towers=3, block_ms=500, block_txs=60, links="frames")
+    s = Script("stalls", seed, phones=2400, towers=4, block_ms=500, block_txs=60, links="frames")
     rng, payers = s.rng, itertools.cycle(s.phones_at(0)[:40])
 
     def payee(phone: int) -> int:
@@ -463,7 +464,7 @@ def stalls(seed: int) -> list[Line]:
 
 def busy(seed: int) -> list[Line]:
     """Phones on narrow links wake to a few payments, with many old outcomes or a long outbox."""
-    s = Script("busy", seed, phones=80, relays=2, towers=3, links="packets")
+    s = Script("busy", seed, phones=80, relays=2, towers=4, links="packets")
     rng, phones, shops = s.rng, iter(s.phones_at(0)), s.phones_at(1)[:10]
     for shop in shops:
         s.stay(0, 95, shop)
@@ -490,7 +491,7 @@ def poor_relay(seed: int) -> list[Line]:
         seed,
         phones=121,
         relays=1,  # A trunk would have most of its funds.
-        towers=3,
+        towers=4,
         block_ms=1000,
         penalty_window=30,
         phone_inbound=1000,
@@ -518,7 +519,7 @@ def poor_relay(seed: int) -> list[Line]:
 
 def paired_fleet(seed: int) -> list[Line]:
     """Each relay lacks one replica throughout. The others restart in turn, with each disk."""
-    s = Script("paired-fleet", seed, phones=600, relays=2, towers=3, links="frames")
+    s = Script("paired-fleet", seed, phones=600, relays=2, towers=4, links="frames")
     rng = s.rng
     for phone in range(600):
         t = rng.uniform(0, 60)
@@ -544,14 +545,14 @@ def failovers(seed: int) -> list[Line]:
 
     Relays' leaders meanwhile get slow links, so they hand over or take detours.
     """
-    s = Script("failovers", seed, phones=600, relays=2, towers=3, chain_replicas=3, links="frames")
+    s = Script("failovers", seed, phones=600, relays=2, towers=4, chain_replicas=3, links="frames")
     rng, payees = s.rng, iter(range(100, 580))
     for phone in range(100):
         s.stay(0, 150, phone)
         for _ in range(12):
             payee = (phone + rng.randrange(1, 100)) % 100
             s.pay(rng.uniform(1, 118), phone, payee, rng.randint(1, 5000))
-    servers = ["relay-0", "relay-1", "tower-0", "tower-1", "tower-2"]
+    servers = ["relay-0", "relay-1", *ONE_GROUP]
     s.at(1, "snapshot", node="chain")
     for n, kind in enumerate(rng.sample(["pause", "pause", "cut", "kept", "old", "empty"], 6)):
         t = 2 * (cutoff := 10 * (n + 1))
@@ -583,7 +584,7 @@ def outage(seed: int) -> list[Line]:
 
     No design could keep P1 and P3 here.
     """
-    s = Script("outage", seed, phones=600, relays=3, towers=3, block_ms=40, links="frames")
+    s = Script("outage", seed, phones=600, relays=3, towers=4, block_ms=40, links="frames")
     for phone in range(600):
         t = s.rng.uniform(0, 14)
         s.stay(t, 110 - t, phone)
@@ -618,7 +619,5 @@ SCRIPTS: dict[str, Callable[[int], list[Line]]] = {
     "void-splice": void_splice,
     "leader-chain": lambda seed: leader_loses("leader-chain", seed, ["chain"]),
     "leader-peer": lambda seed: leader_loses("leader-peer", seed, ["relay-1.leader"]),
-    "leader-towers": lambda seed: leader_loses(
-        "leader-towers", seed, ["tower-0", "tower-1", "tower-2"]
-    ),
+    "leader-towers": lambda seed: leader_loses("leader-towers", seed, ONE_GROUP),
 }
