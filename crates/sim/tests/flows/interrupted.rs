@@ -2,7 +2,7 @@
 
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::Expiry;
-use tallyfern_wallet::IncomingStage::{self, Interrupted, Lapsed, Received};
+use tallyfern_wallet::IncomingStage::{self, Elsewhere, Interrupted, Lapsed, Received};
 use tallyfern_wire::Height;
 use tallyfern_wire::phone::ToRelay;
 
@@ -24,8 +24,8 @@ fn stages(world: &World) -> Vec<IncomingStage> {
     all.into_iter().map(|it| it.stage).collect()
 }
 
-/// Its payer's relay is down, so it cannot be claimed again yet. Gives its expiry too.
-fn interrupted() -> (World, Height) {
+/// The relay has closed over both, and their lock has timed out. Gives the later expiry too.
+fn timed_out() -> (World, Height) {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     let near = hold(&mut world, 0, PAYEE, Expiry::After(36));
     let far = hold(&mut world, 0, PAYEE, Expiry::After(300));
@@ -36,6 +36,12 @@ fn interrupted() -> (World, Height) {
     });
     world.sleep(PAYEE);
     world.run_to_height(near + 20);
+    (world, far)
+}
+
+/// Its payer's relay is down, so it cannot be claimed again yet.
+fn interrupted() -> (World, Height) {
+    let (mut world, far) = timed_out();
     world.kill_relay(0);
     stay(&mut world);
     assert_eq!(stages(&world), [Lapsed, Interrupted]);
@@ -92,7 +98,6 @@ fn an_interrupted_payment_is_received_once_by_a_restored_phone_and_by_its_old_fi
 
 /// Towers lose more and more of the last pages, until the diary ends at the first claim.
 #[test]
-#[should_panic(expected = "[Lapsed, Lapsed]")]
 fn a_paid_claim_does_not_lapse_in_a_restore_that_lacks_its_last_pages() {
     for lost in 1.. {
         let (mut world, expiry) = interrupted();
@@ -106,9 +111,22 @@ fn a_paid_claim_does_not_lapse_in_a_restore_that_lacks_its_last_pages() {
         let stages = stages(&world);
         assert!(!stages[1..].contains(&Lapsed), "{stages:?}, with {lost} pages lost");
         if !stages.contains(&Interrupted) {
-            assert_eq!(stages[1], IncomingStage::Elsewhere);
+            assert_eq!(stages, [Lapsed, Elsewhere]);
             assert_eq!(world.wallet(PAYEE).balance().pending, 0);
             break;
         }
     }
+}
+
+#[test]
+fn a_paid_claim_does_not_lapse_in_a_file_that_a_restore_has_superseded() {
+    let (mut world, expiry) = timed_out();
+    let lost = world.image(PAYEE);
+    world.restore_from_seed(PAYEE);
+    stay(&mut world);
+    assert_eq!(stages(&world).last(), Some(&Received));
+    world.run_to_height(expiry);
+    world.run_image(PAYEE, lost);
+    stay(&mut world);
+    assert_eq!(stages(&world), [Lapsed, Elsewhere]);
 }

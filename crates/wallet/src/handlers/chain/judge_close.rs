@@ -134,7 +134,7 @@ impl JudgeCloseHandler<'_> {
             }
             Some(ClaimProof::Settled) => self.end_claim().on_claim_settled(hash),
             Some(ClaimProof::PaidOut) => self.end_claim().on_claim_guarded(hash),
-            Some(ClaimProof::Lost) => self.on_lock_lost(hash, end.tip),
+            Some(ClaimProof::Lost) => self.on_lock_lost(hash, end),
             Some(ClaimProof::Unproved) if end.is_restored && self.recovery.awaits_diary => {}
             Some(ClaimProof::Unproved) => self.end_claim().leave_unproved(hash),
             Some(ClaimProof::Unprovable) => {
@@ -146,13 +146,27 @@ impl JudgeCloseHandler<'_> {
     }
 
     /// A lock has the timeout of its nearest payment, and the others' payers still hold theirs.
-    fn on_lock_lost(&mut self, hash: &PaymentHash, tip: Height) {
+    fn on_lock_lost(&mut self, hash: &PaymentHash, end: &End) {
         let expiry = self.incoming.get(hash).expect("it was just judged").face.expiry;
-        let is_held = tip <= self.directory.margins.last_deadline(expiry);
-        match is_held.then(|| self.incoming.interrupt(hash)).flatten() {
+        let deadline = self.directory.margins.last_deadline(expiry);
+        match (end.tip <= deadline).then(|| self.incoming.interrupt(hash)).flatten() {
             Some(interrupted) => self.effects.emit(interrupted),
+            None if self.may_be_claimed_elsewhere(deadline, end) => {
+                self.end_claim().leave_unproved(hash);
+                self.incoming.finish(hash);
+            }
             None => self.incoming.on_claim_lost(hash, self.effects),
         }
+    }
+
+    /// Whether another phone with these words has had the time to claim it in a later channel.
+    /// Only the chain can rule that out, as towers can lose pages and a relay can hide that.
+    fn may_be_claimed_elsewhere(&self, deadline: Height, end: &End) -> bool {
+        let closed_at = end.resolution.ending.map_or(0, |it| it.height);
+        let is_before_restore =
+            self.recovery.awaits_generation() || closed_at < self.recovery.generations_height();
+        closed_at < deadline
+            && (self.ownership.read_only().is_some() || (end.is_restored && is_before_restore))
     }
 
     fn lacks_amends(&self, line: Line) -> bool {
