@@ -14,6 +14,8 @@ type Members = BTreeMap<String, BTreeSet<String>>;
 pub struct Places {
     hosts: Members,
     sites: Members,
+    #[serde(skip)]
+    folder: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -27,6 +29,15 @@ pub struct SiteView {
 }
 
 impl Places {
+    /// What advised commands need after `--data`, as one word of a shell.
+    pub fn set_folder(&mut self, word: Option<String>) {
+        self.folder = word;
+    }
+
+    pub(crate) fn data_option(&self) -> String {
+        self.folder.as_ref().map(|word| format!(" --data {word}")).unwrap_or_default()
+    }
+
     pub fn add(&mut self, node: &str, host: &str, site: Option<&str>) {
         self.hosts.entry(host.into()).or_default().insert(node.into());
         if let Some(site) = site {

@@ -1,6 +1,7 @@
 //! What a relay and the chain have in common: replicas, of which a majority must serve.
 
 use serde::{Deserialize, Serialize};
+use tallyfern_wire::Height;
 
 use crate::{Report, Role, Status};
 
@@ -50,6 +51,15 @@ impl Report {
         self.status.as_ref()?.membership()
     }
 
+    fn height(&self) -> Option<Height> {
+        self.status.as_ref().map(Status::height)
+    }
+
+    /// It waits with no store.
+    fn is_empty(&self) -> bool {
+        self.membership().is_some_and(|own| own.is_recovering) && self.height() == Some(0)
+    }
+
     pub fn leads(&self) -> bool {
         self.membership().is_some_and(|it| it.replicas_in_step.is_some())
     }
@@ -91,13 +101,17 @@ impl<'a> Quorum<'a> {
 
     /// Two replicas that wait with no store, and the third, which has one.
     pub fn lost_stores(self) -> Option<([&'a Report; 2], &'a Report)> {
-        let height = |it: &Report| it.status.as_ref().map(Status::height);
-        let is_empty = |it: &&Report| {
-            it.membership().is_some_and(|own| own.is_recovering) && height(it) == Some(0)
-        };
-        let (lost, others): (Vec<_>, Vec<_>) = self.0.iter().partition(is_empty);
-        let last = others.into_iter().find(|it| height(it) > Some(0))?;
+        let (lost, others): (Vec<_>, Vec<_>) = self.0.iter().partition(|it| it.is_empty());
+        let last = others.into_iter().find(|it| it.height() > Some(0))?;
         Some((lost.try_into().ok()?, last))
+    }
+
+    /// Those that are silent or wait with no store, if the others are too few to serve.
+    pub fn unseen_stores(self) -> Vec<&'a Report> {
+        let unseen = self.0.iter().filter(|it| it.status.is_none() || it.is_empty());
+        let unseen = Vec::from_iter(unseen);
+        let is_new = unseen.iter().all(|it| it.is_empty());
+        if 2 * unseen.len() < self.0.len() || is_new { Vec::new() } else { unseen }
     }
 
     /// The replica that the other two have marked as away. One that lags may hold an old mark.

@@ -61,7 +61,7 @@ pub struct Wishes {
     /// Processes for each relay, 1 or 3 [default: 3]
     #[arg(long)]
     replicas: Option<u8>,
-    /// Watchtowers [default: 4, or 5 if `deploy` has only three sites]
+    /// Watchtowers: 4, 5, 8, 9, 10, or 12 or more [default: 4, or 5 if `deploy` has only three sites]
     #[arg(long)]
     towers: Option<u16>,
     /// Time between blocks [default: 2000]
@@ -122,7 +122,10 @@ impl Wishes {
 }
 
 pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
-    let new_shape = options.wishes.new_shape()?;
+    let mut new_shape = options.wishes.new_shape()?;
+    if !Cluster::exists(&options.data) {
+        new_shape = new_shape.with_witnesses()?;
+    }
     let _lock = lock(&options.data)?;
     if let Some(Err(error)) = process::unless_stopped(stay_up(options, new_shape))? {
         return Err(error);
@@ -132,7 +135,7 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
 }
 
 /// Held until this process ends, however it ends.
-fn lock(dir: &Path) -> anyhow::Result<File> {
+pub fn lock(dir: &Path) -> anyhow::Result<File> {
     let file = fs::create_dir_all(dir).and_then(|()| File::create(dir.join(LOCK_FILE)));
     let file = file.with_context(|| format!("cannot use {} as a folder", dir.display()))?;
     match file.try_lock() {
@@ -186,7 +189,24 @@ async fn stay_up(options: &Options, new_shape: Shape) -> anyhow::Result<Infallib
     cluster.unless_a_node_exits(local::fund(&cluster)).await?;
     cluster.mark_applied()?;
     let _dashboard = dashboard::serve(0, cluster.folder().clone()).await?;
+    warn_of_small_groups(&cluster);
     say(next_steps(dir, existed))?;
+    keep_up(cluster).await
+}
+
+/// Only an earlier release has made them.
+fn warn_of_small_groups(cluster: &Cluster) {
+    let directory = cluster.directory();
+    for group in directory.serving_groups().filter(|&it| !directory.has_witnesses(it)) {
+        warn(format_args!(
+            "warning: {group} has fewer than four towers, so a relay and one tower can steal while \
+             a second is down. `tallyfern groups --help` shows how to replace it"
+        ));
+    }
+}
+
+/// Starts the nodes that end, and applies each change to the roster. The caller holds the [`lock`].
+pub async fn keep_up(mut cluster: Cluster) -> anyhow::Result<Infallible> {
     let mut keeper = Keeper::default();
     loop {
         let outcome = match cluster.reload() {

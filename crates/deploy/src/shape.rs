@@ -1,6 +1,6 @@
 //! What a cluster is made of, and all that follows from that alone.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tallyfern_relay::FEE_RESERVE;
 use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
@@ -101,6 +101,15 @@ impl Shape {
         let members =
             (0..groups).flat_map(|group| std::iter::repeat_n(GroupId(group), size(group)));
         (fives <= groups).then(|| members.collect())
+    }
+
+    /// For a new network that may hold money.
+    pub fn with_witnesses(self) -> anyhow::Result<Self> {
+        let tower_groups = Self::witnessed_groups(self.towers).context(
+            "--towers must make groups of four or five, as 4, 5, 8, 9, 10 and any number from 12 \
+             on do. In a group of three, a relay and one tower can steal while a second is down",
+        )?;
+        Ok(Self { tower_groups, ..self })
     }
 
     /// With no `tower_groups`, towers 0 to 2 are group 0, and so on. The one or two left over join the first groups.

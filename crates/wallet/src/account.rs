@@ -1,6 +1,6 @@
 //! The one record in which the stored parts are written. Payments have their own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::upgrade::{self, Format, Layout};
@@ -112,6 +112,8 @@ layout! {
     till: TillRecord = till,
     #[serde(with = "upgrade::added_since_0_7")]
     awaits_diary: bool = recovery.awaits_diary,
+    #[serde(with = "upgrade::added_since_0_8")]
+    given_up: BTreeSet<RelayId> = recovery.given_up,
 }
 
 impl Account {
@@ -136,6 +138,7 @@ impl Account {
             scans: false,
             owed_visits: BTreeMap::new(),
             unasked: BTreeMap::new(),
+            given_up: BTreeSet::new(),
             scanned: 0,
             named_indexes: BTreeMap::new(),
             role: Role::Writer,
@@ -221,6 +224,7 @@ impl Parts {
                 restore: account.recovery,
                 scans: account.scans,
                 unasked: account.unasked,
+                given_up: account.given_up,
                 scanned: account.scanned,
                 named_indexes: account.named_indexes,
                 generation: account.generation,

@@ -21,6 +21,7 @@ pub enum Fault {
     NodeUnwell,
     CatchingUp,
     RelayDown,
+    StoresMayBeLost,
     GroupDown,
     NodeDown,
     EndedRelayDown,
@@ -170,7 +171,14 @@ impl Fault {
             Self::StoresLost => (
                 "They wait, as the one store that is left may lack the last commits. Their users are not served.",
                 "Keep the disk of the replica that has the only copy. If either lost store can be put back, do that. \
-                 Otherwise make an empty file `go-on` in the data folder of one of the two. That is for good, and can lose payments that were saved just before.",
+                 Otherwise make an empty file `go-on` in the data folder of one of the two. That is for good, and can lose payments that were saved just before. \
+                 If that copy is lost too, use `abandon --force`, which closes all the relay's channels.",
+            ),
+            Self::StoresMayBeLost => (
+                "If their disks are sound, nothing is lost.",
+                "Only if those disks are gone for good, start those replicas on empty disks, and keep every disk that is left. \
+                 Then make an empty file `go-on` in the data folder of one emptied replica, which can lose payments that were saved just before. \
+                 If no disk of a relay is left, use `abandon --force`, which closes all its channels. Both are for good.",
             ),
             Self::ForeignDisk => (
                 "Its disk is from another network, replica or upgrade, so it does not run. Its host is up.",

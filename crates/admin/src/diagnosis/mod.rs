@@ -27,6 +27,8 @@ pub struct Diagnosis {
     lacks_quorum: bool,
     #[serde(skip)]
     is_deployed: bool,
+    #[serde(skip)]
+    data_option: String,
 }
 
 /// All problems of one kind.
@@ -50,6 +52,7 @@ impl Diagnosis {
             service: Service::of(overview),
             lacks_quorum: slacks.chain([overview.chain_slack]).any(|slack| slack < 0),
             is_deployed: overview.reports().any(|it| it.host.is_some()),
+            data_option: places.data_option(),
             ..Self::default()
         };
         for relay in &overview.relays {
@@ -98,7 +101,8 @@ impl Diagnosis {
             && is_safe
         {
             let (_, action) = fault.advice(self.lacks_quorum);
-            finding.action = format!("{action} For that, run `tallyfern {command}`.");
+            let data = &self.data_option;
+            finding.action = format!("{action} For that, run `tallyfern {command}{data}`.");
         }
     }
 

@@ -153,6 +153,12 @@ fn of_nodes(overview: &Overview, places: &Places, found: &mut Diagnosis) {
 /// Gives the replicas of each relay, and of the chain, that has only one store left.
 fn of_lost_stores<'a>(overview: &'a Overview, found: &mut Diagnosis) -> Vec<&'a String> {
     let mut explained = Vec::new();
+    for relay in overview.relays.iter().filter(|it| it.replicas.len() > 1) {
+        if let unseen @ [_, ..] = &Quorum(&relay.replicas).unseen_stores()[..] {
+            let names = Vec::from_iter(unseen.iter().map(|it| &*it.node)).join(", ");
+            found.add(Fault::StoresMayBeLost, format!("{} lacks the stores of {names}", relay.id));
+        }
+    }
     for replicas in overview.relays.iter().map(|it| &it.replicas).chain([&overview.chain_replicas])
     {
         if let Some(([one, other], last)) = Quorum(replicas).lost_stores() {

@@ -21,7 +21,7 @@ use tallyfern_wire::{Amount, RelayId};
 use self::cast::{Narrator, Person};
 use crate::operator::dashboard;
 use crate::terminal::{count, money, say};
-use crate::{local, process};
+use crate::{local, process, up};
 
 const BLOCK_MS: u64 = 500;
 const BALANCE: Amount = 100_000;
@@ -37,13 +37,15 @@ pub fn run(stay: bool) -> anyhow::Result<ExitCode> {
     let told = process::unless_stopped(async {
         let dir = tempfile::Builder::new().prefix("tallyfern-demo-").tempdir();
         let dir = dir.context("cannot make a temporary folder")?;
+        let _lock = up::lock(dir.path())?;
         let told = tokio::time::timeout(PATIENCE, tell(dir.path())).await;
-        let _running =
+        let (_dashboard, cluster) =
             told.with_context(|| format!("the demo did not finish within {PATIENCE:?}"))??;
         finished = true;
         if stay {
+            cluster.mark_applied()?;
             say("\nThe story is over. The cluster and its dashboard stay until Ctrl-C.")?;
-            std::future::pending::<()>().await;
+            up::keep_up(cluster).await?;
         }
         anyhow::Ok(())
     })?;

@@ -1,5 +1,6 @@
 //! `dashboard`.
 
+use std::path::Path;
 use std::process::ExitCode;
 
 use clap::Args;
@@ -8,7 +9,8 @@ use tallyfern_deploy::Folder;
 
 use super::Target;
 use crate::process;
-use crate::terminal::say;
+use crate::terminal::{say, shell_word};
+use crate::up::DEFAULT_DATA_DIR;
 
 #[derive(Args)]
 pub struct Options {
@@ -32,7 +34,16 @@ pub fn run(Options { target, port }: Options) -> anyhow::Result<ExitCode> {
 
 /// Prints its link.
 pub async fn serve(port: u16, folder: Folder) -> anyhow::Result<Dashboard> {
-    let dashboard = Dashboard::start(port, move || folder.network()).await?;
+    // Its reader's shell may not know the folder.
+    let is_usual = folder.0 == Path::new(DEFAULT_DATA_DIR);
+    let word = (!is_usual).then(|| std::path::absolute(&folder.0)).transpose()?;
+    let word = word.as_deref().map(shell_word);
+    let network = move || {
+        let mut network = folder.network()?;
+        network.places.set_folder(word.clone());
+        Ok(network)
+    };
+    let dashboard = Dashboard::start(port, network).await?;
     say(format_args!("Dashboard: {}", dashboard.link))?;
     Ok(dashboard)
 }

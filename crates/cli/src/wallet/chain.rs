@@ -173,7 +173,7 @@ pub async fn leave(mut online: Online<'_>, to: Option<Address>) -> anyhow::Resul
     online.name_ended_relays();
     over.map_err(unfinished("leaving"))?;
     let wallet = online.phone.wallet();
-    if let Some(relay) = wallet.unanswered_relay().or(wallet.ended_relay_that_may_have_more()) {
+    if let Some(relay) = wallet.unanswered_relay() {
         return Err(unfinished("leaving")(Obstacle::Unanswered(relay).to_string()));
     }
     if let Some(cause) = uncollected(&online) {

@@ -31,6 +31,7 @@ fn a_missing_wallet_or_cluster_is_named_and_nothing_is_made() {
     assert!(restore("").contains("12 words, and 0 were given"));
     shell.fails("wallet withdraw 5 bcrt1pnowhere", 2, "mistyped");
     shell.fails("up --replicas 2", 1, "replicas");
+    shell.fails("up --towers 3", 1, "groups of four or five");
     assert_eq!(shell.path("").read_dir().unwrap().count(), 0);
 }
 

@@ -121,6 +121,8 @@ fn an_only_replica_reports_its_damage_and_keeps_its_store() {
 
 fn start_in_vain(shell: &Rehearsal, nodes: &[String; 2]) {
     shell.feed(&format!("deploy start {} --wait 3", nodes.join(" ")), "").unwrap_err();
+    wait_for_status(shell, &["has the only copy", "`go-on`"]);
+    shell.fails(&format!("deploy start {} --wait 1", nodes.join(" ")), 1, "`go-on`");
 }
 
 /// Stops both followers of relay 0, which `lose` starts again. They must wait for their operator,
@@ -132,6 +134,7 @@ fn lose_two_stores(lose: impl FnOnce(&Rehearsal, &[String; 2])) {
     let leader = leader(&shell);
     let nodes = [1, 2].map(|place| format!("relay-0.{}", (leader + place) % 3));
     shell.ok(&format!("deploy stop {} --force", nodes.join(" ")));
+    wait_for_status(&shell, &["relay-0 lacks the stores of", "`go-on`", "`abandon --force`"]);
     lose(&shell, &nodes);
     shell.fails("wallet sync -w alice --wait 3", 1, "did not finish");
     let marker = data_dir(&shell, &nodes[0]).join("go-on");

@@ -327,7 +327,7 @@ fn a_restore_names_a_retired_relay_that_is_down_and_keeps_its_wallet() {
         let said = shell.feed("wallet restore -w new --wait 90", &words).unwrap_err();
         assert!(said.contains("has 1,000,000") && said.contains("from block"), "{said}");
     }
-    shell.fails("wallet sync -w unknown --wait 90", 0, named);
+    shell.fails("wallet sync -w unknown --wait 90", 1, named);
     shell.fails("wallet leave -w unknown --wait 90", 1, named);
 
     shell.ok("deploy start relay-1");

@@ -32,6 +32,10 @@ fn the_dashboard_of_a_demo_that_stays_shows_its_payments_and_its_penalty() {
     demo.read_until("until Ctrl-C");
     // Two payments and six notes are delivered.
     wait_for_page(&link, &[">2 of 2<", ">4 of 4<", ">1 of 1<", ">penalized<", ">8 in "]);
+    let page = wait_for_page(&link, &["tallyfern relays drain"]);
+    let advice = page.split_once("tallyfern relays drain").unwrap().1;
+    let advice = advice.split(['`', '<']).next().unwrap();
+    assert!(shell.ok(&format!("relays drain{advice}")).contains("Every node has the change"));
     let nodes = demo.children();
     assert!(demo.stop(Signal::INT).success());
     assert_all_end(&nodes);

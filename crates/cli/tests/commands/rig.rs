@@ -246,12 +246,12 @@ pub fn eventually<T>(mut attempt: impl FnMut() -> Result<T, String>) -> T {
     }
 }
 
-pub fn wait_for_page(link: &str, words: &[&str]) {
+pub fn wait_for_page(link: &str, words: &[&str]) -> String {
     let client: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
     eventually(|| {
         let page = client.get(link).call().unwrap().body_mut().read_to_string().unwrap();
-        if words.iter().all(|it| page.contains(it)) { Ok(()) } else { Err(page) }
-    });
+        if words.iter().all(|it| page.contains(it)) { Ok(page) } else { Err(page) }
+    })
 }
 
 /// Killed when dropped.

@@ -133,17 +133,13 @@ impl Deployment {
         hosting.check()?;
         preflight::check_is_usable(hosting.root.as_ref()).context("--root")?;
         shape.check()?;
-        let tower_groups = Shape::witnessed_groups(shape.towers).context(
-            "--towers must make groups of four or five, as 4, 5, 8, 9, 10 and any number from 12 \
-             on do. In a group of three, a relay and one tower can steal while a second is down",
-        )?;
+        let shape = shape.with_witnesses()?;
         let is_free = fs::read_dir(dir).map_or(!dir.exists(), |mut it| it.next().is_none());
         ensure!(is_free, "{} is in use; name another folder with --data", dir.display());
         key_file::check_place(key_path, dir)?;
         hosting.check_sites_are_known()?;
         let shape = Shape {
             secret: Secret::random(),
-            tower_groups,
             assured_room: None,
             chain_replicas: shape.replicas,
             ..shape

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
+use tallyfern_admin::Fault::StoresLost;
 use tallyfern_admin::{Overview, RelayView, Report};
 use tallyfern_chain::{ChainClient, ChainError};
 use tallyfern_wire::Amount;
@@ -395,7 +396,15 @@ impl Operation<'_> {
             let named = overview.reports().filter(|it| names.contains(&it.node));
             let links = names.iter().flat_map(|it| overview.links_awaited_by(it));
             let problems = named.flat_map(Report::problems).chain(links);
-            problems.chain(leaderless.map(|it| format!("{} has no leader", it.id))).collect()
+            let leaderless = leaderless.map(|it| format!("{} has no leader", it.id));
+            let mut problems = Vec::from_iter(problems.chain(leaderless));
+            // No wait mends that.
+            let lost = overview.diagnosis.findings().iter().filter(|it| it.fault == StoresLost);
+            let advice = lost.map(|it| format!("{}. {}", it.problems.join("; "), it.action));
+            if !problems.is_empty() {
+                problems.extend(advice);
+            }
+            problems
         };
         let overview = self.wait_for(nodes, problems).await?;
         let halted = overview.relays.iter().filter(is_named).find_map(RelayView::old_disks);

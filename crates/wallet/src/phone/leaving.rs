@@ -60,6 +60,7 @@ impl Phone {
             }
         }
         self.errands = Errands::default();
+        self.wallet.parts.recovery.ask_again();
         // A repeat carries the same leave on, so the deposits that it has held back stay.
         if self.exit != Some(to) {
             self.set_exit(Some(to))?;

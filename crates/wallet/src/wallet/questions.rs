@@ -91,12 +91,6 @@ impl Wallet {
     }
 
     /// Tells whether it is a later one. Its signature must have been checked.
-    /// One of [`Self::unanswered_ended_relays`] whose channel the diary does not rule out.
-    pub fn ended_relay_that_may_have_more(&self) -> Option<tallyfern_wire::RelayId> {
-        let (names_all, channels) = (self.parts.diary.names_all(), &self.parts.channels);
-        self.unanswered_ended_relays().find(|&relay| !names_all || channels.is_stuck_at(relay))
-    }
-
     pub(crate) fn check_directory(&self, newer: &Directory) -> Result<bool, Violation> {
         self.parts.money().check_directory(newer)
     }

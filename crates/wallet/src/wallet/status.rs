@@ -101,23 +101,32 @@ impl Wallet {
             .keys()
             .copied()
             .find(|&relay| self.parts.channels.is_stuck_at(relay));
-        stuck.or(self.unanswered_relay().filter(|_| !self.parts.channels.has_found_money()))
+        stuck.or(self.hoped_for_relays().find(|&it| !self.parts.directory.status(it).has_ended()))
     }
 
-    /// One that has not answered since the restore. It may have more, unless the diary rules that out.
+    /// One that has not answered since the restore, and whose channel the diary does not rule out.
     pub fn unanswered_relay(&self) -> Option<RelayId> {
-        let is_up = |relay: &RelayId| !self.parts.directory.status(*relay).has_ended();
-        let may_have_more = |relay: &RelayId| {
-            !self.parts.diary.names_all() || self.parts.channels.is_stuck_at(*relay)
-        };
-        self.parts.recovery.unasked.keys().copied().filter(may_have_more).find(is_up)
+        self.relays_that_may_have_more().next()
+    }
+
+    fn relays_that_may_have_more(&self) -> impl Iterator<Item = RelayId> {
+        let (diary, channels) = (&self.parts.diary, &self.parts.channels);
+        let unanswered = self.parts.recovery.unanswered().into_iter();
+        unanswered.filter(|&relay| !diary.names_all() || channels.is_stuck_at(relay))
+    }
+
+    /// One that is still called, and may have the channel of a wallet that has found no money.
+    fn hoped_for_relays(&self) -> impl Iterator<Item = RelayId> {
+        let has_found_money = self.parts.channels.has_found_money();
+        self.relays_that_may_have_more()
+            .filter(move |it| !has_found_money && self.parts.recovery.unasked.contains_key(it))
     }
 
     /// Those that are retired or abandoned, and have not answered since the restore. Nothing waits
     /// for them, as they may be gone for good. But one that is only down may have the channel.
     pub fn unanswered_ended_relays(&self) -> impl Iterator<Item = RelayId> {
         let has_ended = |relay: &RelayId| self.parts.directory.status(*relay).has_ended();
-        self.parts.recovery.unasked.keys().copied().filter(has_ended)
+        self.parts.recovery.unanswered().into_iter().filter(has_ended)
     }
 
     /// Whether a close that this wallet has resolved on has yet to confirm.
@@ -151,7 +160,8 @@ impl Wallet {
     /// What leaves a sync unfinished, though it has done all that it can.
     pub fn lasting_obstacle(&self) -> Option<Obstacle> {
         let shut_in = Some(self.parts.unopened.shut_in()).filter(|&count| count > 0);
-        (self.silent_relay().map(Obstacle::Unanswered).or(shut_in.map(Obstacle::Locked)))
+        let silent = self.silent_relay().or_else(|| self.hoped_for_relays().next());
+        (silent.map(Obstacle::Unanswered).or(shut_in.map(Obstacle::Locked)))
             .or(self.parts.backups().withdrawal_awaits_page().then_some(Obstacle::Withdrawal))
             .or(self.parts.backups().owes_history().then_some(Obstacle::History))
             .filter(|_| self.parts.ownership.read_only().is_none())

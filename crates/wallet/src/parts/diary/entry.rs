@@ -162,7 +162,7 @@ impl Head {
     ) -> Self {
         let ChannelsRecord { next_channel, last_closed, .. } = **channels;
         let (relay, moves, room) = (relays.relay, relays.moves, funds.room);
-        let names_all = diary.names_all() || recovery.unasked.is_empty();
+        let names_all = diary.names_all() || recovery.unanswered().is_empty();
         Self {
             relay,
             next_channel,

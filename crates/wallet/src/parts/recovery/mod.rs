@@ -3,7 +3,7 @@
 pub(crate) mod backup_fetch;
 pub(crate) mod backup_starts;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,8 @@ pub(crate) struct RecoveryRecord {
     pub scans: bool,
     /// Relays that have yet to give a restored wallet their backup, likewise.
     pub unasked: BTreeMap<RelayId, u8>,
+    /// Those that are called no more, as each call can hold a wake up. That is no answer.
+    pub given_up: BTreeSet<RelayId>,
     /// The channel index that the look for coins has reached.
     pub scanned: u32,
     /// The last index that each relay has named. Any of them may be a lie, so the look takes in all.
@@ -139,11 +141,28 @@ impl Recovery {
     }
 
     pub fn spend_try(&mut self, relay: RelayId) {
-        spend_try(&mut self.edit().unasked, relay);
+        let record = self.edit();
+        if record.unasked.get(&relay) == Some(&0) {
+            record.given_up.insert(relay);
+        }
+        spend_try(&mut record.unasked, relay);
+    }
+
+    /// Calls each relay that was given up once more.
+    pub fn ask_again(&mut self) {
+        for relay in self.given_up.clone() {
+            self.edit().unasked.entry(relay).or_default();
+        }
+    }
+
+    /// The relays that have not answered since the restore, whether or not they are still called.
+    pub fn unanswered(&self) -> BTreeSet<RelayId> {
+        self.unasked_relays().chain(self.given_up.iter().copied()).collect()
     }
 
     pub fn ask_nobody(&mut self) {
         self.edit().unasked.clear();
+        self.edit().given_up.clear();
         self.stop_awaiting_diary();
     }
 
@@ -210,6 +229,7 @@ impl Recovery {
     /// `named` is the last channel index that the relay knows of.
     pub fn on_backup(&mut self, relay: RelayId, named: Option<u32>) {
         self.edit().unasked.remove(&relay);
+        self.edit().given_up.remove(&relay);
         self.edit().named_indexes.extend(named.map(|index| (relay, index)));
     }
 

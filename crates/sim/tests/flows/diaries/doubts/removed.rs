@@ -1,5 +1,6 @@
 //! A lost phone's relay is retired by force, pays it out, and is switched off.
 
+use tallyfern_wallet::phone::Obstacle;
 use tallyfern_wire::directory::RelayStatus;
 
 use super::*;
@@ -45,4 +46,26 @@ fn a_removed_relay_leaves_a_doubt_if_it_has_closed_in_a_later_state() {
         stall_pages(it);
         leave_a_hold(it);
     }));
+}
+
+#[test]
+fn a_relay_that_is_called_no_more_may_still_have_the_channel() {
+    let mut world = world();
+    world.remove_taps();
+    world.set_status(0, RelayStatus::Retired);
+    world.kill_relay(0);
+    world.erase_diary(OWNER);
+    restore_and_stay(&mut world);
+    let silent = Some(RelayId(0));
+    assert_eq!(world.wallet(OWNER).lasting_obstacle(), silent.map(Obstacle::Unanswered));
+
+    world.deposit(OWNER, 5_000_000).expect_err("it has no channel, so the coins stay plain");
+    world.mine(1);
+    world.open(OWNER);
+    for _ in 0..80 {
+        stay(&mut world, OWNER, 15_000);
+    }
+    world.restart_phone(OWNER);
+    assert_eq!(world.wallet(OWNER).lasting_obstacle(), None, "it is still called");
+    assert_eq!(world.wallet(OWNER).unanswered_relay(), silent);
 }
