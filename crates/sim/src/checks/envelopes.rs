@@ -98,14 +98,7 @@ impl Env {
         envelopes.unanswered.insert((link, request.session, request.number), (tag, records));
         // A restored wallet has lost the records that it owed.
         let owner = self.history.channels.get(&tag).map(|(phone, _)| phone);
-        // The claimed state's own commitment needs no penalty record.
-        let funding = self.history.channels.get(&tag).map(|(_, it)| it.terms().funding);
-        let is_closed = funding.is_some_and(|funding| match self.chain.ledger.output(funding) {
-            OutputStatus::Spent(spend) => claimed.is_some() && state_number(&spend.tx) == claimed,
-            _ => false,
-        });
         let is_fair = is_whole
-            || is_closed
             || owner.is_some_and(|it| self.history.lost_payments.contains_key(it))
             || !self.history.cheats.is_empty();
         self.require(
@@ -117,6 +110,11 @@ impl Env {
         self.require(frame.from, is_shut, "R4", "one tower could read a claim record");
         let is_long = window.is_none_or(|window| window >= self.shape.margins.window());
         self.require(frame.from, is_long, "R20", "it sends a claim record for a short window");
+        let funding = self.history.channels.get(&tag).map(|(_, it)| it.terms().funding);
+        let is_closed = funding.is_some_and(|funding| match self.chain.ledger.output(funding) {
+            OutputStatus::Spent(spend) => claimed.is_some() && state_number(&spend.tx) == claimed,
+            _ => false,
+        });
         // An upload can wait for its dial while its claim, judged at its gated reveal, is settled.
         if let (Party::Phone(phone), Some(state)) = (frame.from, claimed)
             && !is_closed

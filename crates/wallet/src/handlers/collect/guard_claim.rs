@@ -48,7 +48,9 @@ impl GuardClaimHandler<'_> {
         if directory.has_witnesses(group) {
             mark_claim_record(&mut record, gate);
         }
-        let parcel = Parcel::stamp(stamp_key, &ticket, home.covered_hash, Vec::new(), Some(record));
+        // R4 holds here too, as a reorg can undo the close.
+        let owed = home.owed.clone();
+        let parcel = Parcel::stamp(stamp_key, &ticket, home.covered_hash, owed, Some(record));
         let (Envelope { body, keys }, subject) = Envelope::seal(fresh, &parcel, &pairs);
 
         let mut links = BTreeMap::new();
