@@ -9,7 +9,7 @@ use tallyfern_channel::Channel;
 use tallyfern_wallet::{Event, Payment};
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::deadlines::Margins;
-use tallyfern_wire::payment::Letter;
+use tallyfern_wire::payment::{Face, Letter};
 use tallyfern_wire::phone::Release;
 use tallyfern_wire::{Amount, Height, PaymentHash, Tag};
 
@@ -95,6 +95,8 @@ pub struct History {
     pub locks: BTreeMap<PaymentHash, BTreeSet<Tag>>,
     /// The payee's deadline under the last claim lock that it stored for each payment.
     pub claim_deadlines: BTreeMap<PaymentHash, Height>,
+    /// The same, under the last claim lock that a relay has sent. Its payee may never have had it.
+    pub offered_deadlines: BTreeMap<PaymentHash, Height>,
     /// The withdrawals that a wallet has called cancelled by a reorg, if the chain then showed that cause.
     pub cancellations: Vec<Noted<Amount>>,
     /// When each phone was last told to leave.
@@ -191,7 +193,32 @@ impl History {
         heights.any(|height| self.unconfirmed.contains(&(relay, height)))
     }
 
+    /// Whether an outage or R24 kept the relay from giving back the trunk lock of a claim that its payee never
+    /// signed, in every block from when that was due until the expiry.
+    pub(crate) fn could_not_return(&self, relay: u16, Face { hash, expiry, .. }: Face) -> bool {
+        let cutoff = self.margins.cutoff(expiry);
+        let due = self.offered_deadlines.get(&hash).map_or(cutoff, |&it| it.max(cutoff));
+        !self.claim_deadlines.contains_key(&hash)
+            && (due..expiry).all(|height| self.was_down(relay, height))
+    }
+
     pub(crate) fn calm_since_ms(&self, at_ms: u64) -> u64 {
         self.disturbed_ms.range(..=at_ms).next_back().copied().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_block_of_service_after_a_drafts_deadline_leaves_a_doubt_with_no_cause() {
+        let face = Face { hash: PaymentHash([1; 32]), amount: 1, expiry: 2000 };
+        let mut history = History::default();
+        history.offered_deadlines.insert(face.hash, 1990);
+        history.unconfirmed.extend((1990..2000).map(|height| (1, height)));
+        assert!(history.could_not_return(1, face) && !history.could_not_return(0, face));
+        history.unconfirmed.remove(&(1, 1995));
+        assert!(!history.could_not_return(1, face));
     }
 }

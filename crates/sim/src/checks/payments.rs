@@ -299,6 +299,7 @@ impl World {
                 };
                 let had_cause = was_out(&[own, other])
                     || history.claim_deadlines.get(&sent.face.hash).is_some_and(could_not_close)
+                    || history.could_not_return(other, sent.face)
                     || self.had_trunk_close(own, expiry);
                 let is_prompt = history.chain_is_harsh
                     || (due..decided).all(|it| history.outages.contains(&(own, it)));

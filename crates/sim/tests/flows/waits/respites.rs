@@ -14,6 +14,7 @@ const PAYEE: usize = 1;
 const UP: (Party, Party) = (Party::Phone(PAYEE), Party::Replica(1, 0));
 
 type Stage = fn(&World) -> bool;
+const DRAFTED: Stage = |it| it.hosted_channel(PAYEE).draft_changes().is_some();
 const SIGNED: Stage = |it| it.wallet(PAYEE).channel().unwrap().pending_changes().is_some();
 const BOUND: Stage = |it| !it.hosted_channel(PAYEE).publishable().state.claims.is_empty();
 const REVEALED: Stage = |it| shown!(it, PAYEE, Pending) == 1;
@@ -122,6 +123,29 @@ fn relays_that_are_both_out_past_an_expiry_keep_their_trunk() {
             world.finish();
         }
     }
+}
+
+/// Its draft is lost, so the payee's relay would give the trunk lock back if it could serve.
+#[test]
+fn a_payment_whose_claim_was_never_signed_is_refunded_on_time_while_witnesses_are_awaited() {
+    let (mut world, expiry) = in_mid_claim(2, DRAFTED);
+    world.vanish(PAYEE);
+    await_witnesses(&mut world, &[0, 1], &[], expiry + 10);
+    visit(&mut world, PAYER);
+    world.finish();
+    assert_eq!((shown!(world, PAYER, Refunded), shown!(world, PAYEE, Pending)), (1, 1));
+}
+
+/// A reorg can undo the close, and the relay can then publish the state before it.
+#[test]
+fn a_claim_record_that_follows_a_close_brings_the_owed_penalty_records() {
+    let (mut world, _) = in_mid_claim(1, BOUND);
+    let towers = (0..world.env.shape.towers).map(Party::Tower);
+    towers.clone().for_each(|tower| world.kill(tower, Death::Crash));
+    assert!(world.run_until(2_000_000, |it| shown!(it, PAYEE, Closing) > 0));
+    world.run_to_height(world.height() + 2);
+    towers.for_each(|tower| world.start(tower, Disk::Kept));
+    world.finish();
 }
 
 /// The payee has gone, so the lock stays. Before the expiry, each block counts for a timeout.
