@@ -6,7 +6,7 @@ Three of the 20,000 seeds from 1099990000 failed on 9e56e245, and were taken for
 The checker excused that as long as the commitment stood. A reorg undid the commitment while the phone was dialling, so the excuse was gone when the record arrived.
 
 The reorg is also why the penalty record matters: the relay could then publish the state before, and the towers could not punish it. Towers already store penalty records whatever the chain says.
-So the phone now sends what it owes with every claim record, and the checker's excuse is deleted. `a_claim_record_that_follows_a_close_brings_the_owed_penalty_records` fails without the fix.
+So the phone now sends what it owes with every claim record, and the checker excuses only a state that the relay has never revoked. `a_claim_record_that_follows_a_close_brings_the_owed_penalty_records` fails without the fix.
 
 **1099993594 and 1100000488, a deadline.** A payee lost coverage before it had signed its draft. Both relays then restarted whole while most towers were down, and waited for their witnesses until after the expiry (R24).
 The payee's relay could not give the trunk lock back, so the payer's relay refunded in doubt, at the expiry. That is the promised outcome, on time.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bitcoin::Transaction;
 use tallyfern_channel::records::state_number;
 use tallyfern_tower::{Store, ToMate};
 use tallyfern_wire::chain::OutputStatus;
@@ -90,8 +91,24 @@ impl Env {
             envelopes.has_penalty_quorum(tag, state)
                 || records.iter().any(|it| it.state == state && !is_claim(it))
         };
-        let is_whole =
-            records.iter().filter(|it| is_claim(it)).all(|claim| (0..claim.state).all(is_covered));
+        let channel = self.history.channels.get(&tag).map(|(_, it)| it);
+        let funding = channel.map(|it| it.terms().funding);
+        let is_claimed = |tx: &Transaction| {
+            claimed.is_some()
+                && Some(tx.input[0].previous_output) == funding
+                && state_number(tx) == claimed
+        };
+        let is_closed = funding.is_some_and(|funding| match self.chain.ledger.output(funding) {
+            OutputStatus::Spent(spend) => is_claimed(&spend.tx),
+            _ => false,
+        });
+        let mut undone =
+            self.history.undone.keys().filter_map(|it| self.history.broadcasts.get(it));
+        // A state can be published before the relay has revoked the one before it.
+        let revoked = channel.filter(|_| is_closed || undone.any(is_claimed));
+        let revoked = revoked.map_or(StateNumber::MAX, |it| it.state().number);
+        let is_whole = (records.iter().filter(|it| is_claim(it)))
+            .all(|claim| (0..claim.state.min(revoked)).all(is_covered));
         let is_shut = records.iter().filter(|it| is_claim(it)).all(|it| is_gated(&it.bytes));
         let gated = records.iter().filter(|it| is_claim(it));
         let window = gated.filter_map(|it| Some(GatedClaim::read(&it.bytes)?.term().window)).min();
@@ -110,11 +127,6 @@ impl Env {
         self.require(frame.from, is_shut, "R4", "one tower could read a claim record");
         let is_long = window.is_none_or(|window| window >= self.shape.margins.window());
         self.require(frame.from, is_long, "R20", "it sends a claim record for a short window");
-        let funding = self.history.channels.get(&tag).map(|(_, it)| it.terms().funding);
-        let is_closed = funding.is_some_and(|funding| match self.chain.ledger.output(funding) {
-            OutputStatus::Spent(spend) => claimed.is_some() && state_number(&spend.tx) == claimed,
-            _ => false,
-        });
         // An upload can wait for its dial while its claim, judged at its gated reveal, is settled.
         if let (Party::Phone(phone), Some(state)) = (frame.from, claimed)
             && !is_closed
