@@ -73,7 +73,8 @@ enum Topic {
     Reorg,
     /// Pending money that the balance still shows, though it has gone.
     Shortfall,
-    /// A close whose line came from the diary. This transfer only counts its fees, and is in no history.
+    /// A close whose line came from the diary. This transfer only counts the fees that this file
+    /// has seen, and is in no history.
     Recalled(Line),
     /// What the splice into the channel with this index has withdrawn. A deep reorg may undo that.
     Withdrawn(u32),
@@ -497,17 +498,22 @@ impl<'a> Page<'a> {
         let closes: Vec<_> = homes.filter_map(|it| Some((it.line, close_of(it)?))).collect();
         let (exit, mut grown) = (books.exit, 0);
         for (line, (status, fee)) in closes {
-            if self.is_recalled(line) {
-                let transfer = Transfer { fee, ..Transfer::new(0, status) };
-                let old = self.books.open.insert(Topic::Recalled(line), transfer);
-                grown += fee.saturating_sub(old.map_or(0, |it| it.fee));
+            let (is_recalled, open) = (self.is_recalled(line), &mut self.books.open);
+            let counter = open.get(&Topic::Recalled(line));
+            let is_told = counter.is_some();
+            let counted = counter.or(open.get(&Topic::Close(line))).map_or(0, |it| it.fee);
+            grown += fee.saturating_sub(counted);
+            if is_recalled || is_told {
+                open.insert(Topic::Recalled(line), Transfer { fee, ..Transfer::new(0, status) });
+            }
+            if is_recalled {
                 continue;
             }
             let restored = self.wallet.parts.channels.line(line).filter(|home| home.is_restored());
             let sent = restored.filter(|_| status == TransferStatus::Left).and_then(sent_by_leave);
             self.write(Some(Topic::Close(line)), |it| {
-                grown += fee.saturating_sub(it.fee);
-                (it.status, it.fee) = (status, fee);
+                // A restore has the line's fee before the chain has shown it. Only a reorg lowers it.
+                (it.status, it.fee) = (status, if fee < counted { fee } else { fee.max(it.fee) });
                 it.to = exit.filter(|_| status == TransferStatus::Left);
                 if let Some((amount, to)) = sent {
                     (it.amount, it.to) = (-amount.cast_signed(), Some(to));

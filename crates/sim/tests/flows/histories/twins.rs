@@ -13,7 +13,7 @@ use tallyfern_wire::channel::Side;
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 
 use super::PHONE;
-use crate::{AMOUNT, LONG, shown};
+use crate::{AMOUNT, BALANCE, LONG, hold, shown};
 
 type Lines = Vec<(TransferStatus, i64)>;
 
@@ -218,6 +218,34 @@ fn a_refund_after_a_restore_comes_off_the_penalty() {
     assert_eq!(story(restore), twin);
     assert_eq!(story(restore_in_place), twin);
     assert_eq!(story(|world| world.restore_from_seed(PHONE)), twin);
+}
+
+/// A fee that left the line for one turn would move to the day of the restore in a statement.
+#[test]
+fn a_restore_never_takes_a_fee_off_a_close_that_is_under_way() {
+    let fees = |world: &World| -> u64 {
+        world.env.phone_stores[PHONE].transfers.values().map(|it| it.fee).sum()
+    };
+    for lose in [World::restore_with_history, World::restore_from_seed, World::take_over] {
+        let mut world = World::new(Shape::default());
+        world.sleep(0);
+        let [first, _] = [100, 2000].map(|it| hold(&mut world, PHONE, 0, Expiry::After(it)));
+        restore(&mut world);
+        world.run_to_height(first + 60);
+        sync(&mut world);
+        let paid = fees(&world);
+        assert!(lines(&world).contains(&(Closing, -paid.cast_signed())), "{:?}", lines(&world));
+
+        lose(&mut world, PHONE);
+        world.wake(PHONE);
+        let has_line = |it: &World| super::lines(it).iter().any(|line| line.0 == Closing);
+        assert!(world.run_until(40_000, has_line));
+        assert!(!world.run_until(40_000, |it| fees(it) != paid), "{:?}", lines(&world));
+        world.run_to_height(first + 2100);
+        sync(&mut world);
+        let (had, has) = (BALANCE.cast_signed(), world.wallet(PHONE).holdings().total());
+        assert_eq!(lines(&world), [(Closed, has.cast_signed() - had), (Deposited, had)]);
+    }
 }
 
 #[test]

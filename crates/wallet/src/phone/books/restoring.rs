@@ -209,7 +209,8 @@ impl Page<'_> {
     ) {
         let open = &mut self.books.open;
         let own = open.remove(&Topic::Close(line));
-        open.extend(own.map(|own| (Topic::Recalled(line), own)));
+        open.entry(Topic::Recalled(line))
+            .or_insert(own.unwrap_or(Transfer::new(0, transfer.status)));
         let topic = match transfer.status {
             TransferStatus::Closing => Topic::Close(line),
             TransferStatus::Penalized => Topic::Penalty(line),
