@@ -94,3 +94,21 @@ fn a_restore_whose_clock_is_set_as_it_finds_coverage_takes_over_from_an_earlier_
     stay(&mut world, later);
     assert_eq!(world.wallet(later).balance().spendable, BALANCE);
 }
+
+/// The phone sees just what it would if the other were the later, and had a clock that is behind.
+#[test]
+fn a_restore_that_has_waited_out_a_stopped_chain_gives_way_to_an_earlier_one_until_it_is_repeated()
+{
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.restore_from_seed(0);
+    stay(&mut world, 0);
+    let later = world.start_twin(0, blank(&world));
+    world.kill(Party::Chain, tallyfern_sim::Death::Crash);
+    world.run_for(600_000);
+    world.start(Party::Chain, tallyfern_sim::Disk::Kept);
+    stay(&mut world, later);
+    assert_eq!(world.wallet(later).read_only(), Some(ReadOnly::Superseded));
+    world.take_over(later);
+    stay(&mut world, later);
+    assert_eq!(world.wallet(later).balance().spendable, BALANCE);
+}

@@ -69,8 +69,10 @@ impl RecoverChannelHandler<'_> {
         let is_earlier = restore.is_before(last, chain, self.context.clocks());
         if is_earlier == Some(true) {
             self.recovery.finish();
-            self.yield_to_successor()
-                .on_superseded("its words have been restored on another phone since");
+            // A chain that has stood still makes an earlier restore look later too.
+            self.yield_to_successor().on_superseded(
+                "its words have been restored on another phone, perhaps while this one waited",
+            );
         }
         is_earlier.is_some()
     }
