@@ -26,6 +26,6 @@ pub use prefill::prefill;
 pub use repair::{FromMate, Offer, Reply, ToMate};
 pub use settings::Settings;
 pub use stats::Stats;
-pub use store::{Entries, MemoryStore, Store, StoreError, Writes};
+pub use store::{Entries, MemoryStore, Store, StoreError, StoreUse, Writes};
 pub use tower::Tower;
 pub use watch::{ChainAnswer, ChainRequest, Round, Survey};

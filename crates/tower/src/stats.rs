@@ -26,6 +26,8 @@ pub struct Stats {
     pub open_cases: u64,
     /// Funding spends that are yet to be looked up.
     pub unexamined_closings: u64,
+    /// Questions, uploads, pages and grants since it opened its store.
+    pub messages: u64,
 }
 
 impl Stats {

@@ -24,6 +24,7 @@ pub struct Costs {
     pub device_kb: Option<f64>,
     pub file_kb: Option<f64>,
     pub fsyncs: Option<f64>,
+    pub tower_messages: Option<f64>,
 }
 
 impl Costs {
@@ -36,6 +37,7 @@ impl Costs {
             device_kb: device_bytes.map(|bytes| each(bytes) / 1000.0),
             file_kb: file_bytes.map(|bytes| each(bytes) / 1000.0),
             fsyncs: fsyncs.map(each),
+            tower_messages: measured.tower_messages.map(each),
         })
     }
 }
@@ -44,6 +46,7 @@ impl fmt::Display for Costs {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:.2} ms of server CPU", self.cpu_ms)?;
         let figures = [
+            (self.tower_messages, "messages to towers"),
             (self.fsyncs, "fsyncs"),
             (self.file_kb, "kB to files"),
             (self.device_kb, "kB to the whole device"),

@@ -50,6 +50,9 @@ pub struct Measured {
     pub peak_rss_mb: ByRole,
     #[serde(default)]
     pub disk_writes: DiskWrites,
+    /// In scripted time, if all nodes ran throughout. Each tower's copy counts.
+    #[serde(default)]
+    pub tower_messages: Option<u64>,
     #[serde(default)]
     pub servers: Servers,
     /// Each stored copy counts.

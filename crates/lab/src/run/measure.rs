@@ -57,14 +57,24 @@ impl Meter {
             phones: rounded(now.phones - before.phones),
         };
         let peak_rss_mb = by_role(nodes, fleet, |usage| usage.peak_rss_mb.round());
-        let disk_writes = Written::so_far(run).await.since(&self.written_before);
+        let (written, before) = (Written::so_far(run).await, &self.written_before);
+        let sent = written.tower_messages.checked_sub(before.tower_messages);
+        let disk_writes = written.since(before);
+        // Fsyncs are known only if no node has restarted.
+        let tower_messages = disk_writes.fsyncs.and(sent);
         if !run.is_remote() {
             // Only now, as a paused node delays this, and CPU time would go on.
             self.inquiry.ask(&run.cluster).await;
         }
         let servers = self.inquiry.servers(&run.cluster);
-        let mut measured =
-            Measured { cpu_s, peak_rss_mb, disk_writes, servers, ..Measured::default() };
+        let mut measured = Measured {
+            cpu_s,
+            peak_rss_mb,
+            disk_writes,
+            tower_messages,
+            servers,
+            ..Measured::default()
+        };
         let replicas = nodes.iter().filter(|(node, _)| matches!(node, Node::Replica(..)));
         let largest = replicas.map(|(_, usage)| usage.peak_rss_mb).fold(0.0, f64::max);
         measured.extra.insert("largest_replica_mb".into(), largest.round().into());
@@ -77,13 +87,14 @@ fn nodes_usage(run: &Run, inquiry: &Inquiry) -> Vec<(Node, Usage)> {
     run.cluster.shape().nodes().into_iter().map(|node| (node, usage(node))).collect()
 }
 
-/// The counters behind [`DiskWrites`].
+/// The counters behind [`DiskWrites`], and the towers' count of their messages.
 #[derive(Default)]
 struct Written {
     device_bytes: Option<u64>,
     file_bytes: Option<u64>,
     /// The sum, and the run of each node that it is of.
     fsyncs: Option<(u64, Vec<u32>)>,
+    tower_messages: u64,
 }
 
 impl Written {
@@ -93,7 +104,9 @@ impl Written {
         }
         let cluster = &run.cluster;
         let servers = cluster.shape().nodes().into_iter().filter(|node| !node.is_chain());
+        let towers = cluster.shape().tower_ids().map(|it| cluster.folder().data(Node::Tower(it)));
         Self {
+            tower_messages: towers.map(|it| Stats::read(&it).unwrap_or_default().messages).sum(),
             device_bytes: device_bytes(&cluster.folder().0),
             file_bytes: Some(servers.map(|node| cluster.usage(node).written_bytes).sum()),
             fsyncs: timeout(STATUS_PATIENCE, fsyncs(cluster)).await.ok().flatten(),

@@ -14,6 +14,18 @@ type Map = BTreeMap<Vec<u8>, Vec<u8>>;
 pub struct MemoryStore {
     map: Arc<Mutex<Map>>,
     is_behind: Arc<AtomicBool>,
+    used: Arc<Mutex<StoreUse>>,
+}
+
+/// What a store has been asked to do.
+#[derive(Clone, Copy, Default)]
+pub struct StoreUse {
+    /// A range counts as one.
+    pub reads: u64,
+    /// Written or deleted.
+    pub rows: u64,
+    /// Of those rows' keys and values.
+    pub bytes: u64,
 }
 
 impl MemoryStore {
@@ -31,6 +43,14 @@ impl MemoryStore {
         self.map().clone()
     }
 
+    pub fn use_so_far(&self) -> StoreUse {
+        *self.used()
+    }
+
+    fn used(&self) -> MutexGuard<'_, StoreUse> {
+        self.used.lock().expect("no holder panics")
+    }
+
     fn map(&self) -> MutexGuard<'_, Map> {
         self.map.lock().expect("no holder panics")
     }
@@ -38,10 +58,12 @@ impl MemoryStore {
 
 impl Store for MemoryStore {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        self.used().reads += 1;
         Ok(self.map().get(key).cloned())
     }
 
     fn range(&self, mut keys: Range<Vec<u8>>) -> Entries<'_> {
+        self.used().reads += 1;
         Box::new(std::iter::from_fn(move || {
             let map = self.map();
             let (key, value) = map.range(keys.clone()).next()?;
@@ -55,8 +77,10 @@ impl Store for MemoryStore {
     }
 
     fn write(&self, writes: &Writes) -> Result<()> {
-        let mut map = self.map();
+        let (mut map, mut used) = (self.map(), self.used());
         for (key, change) in writes.clone() {
+            used.rows += 1;
+            used.bytes += (key.len() + change.as_ref().map_or(0, Vec::len)) as u64;
             if let Some(value) = change {
                 map.insert(key, value);
             } else {

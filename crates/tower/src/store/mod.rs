@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 pub(crate) use disk::{BULK_PREFIX, DiskStore};
-pub use memory::MemoryStore;
+pub use memory::{MemoryStore, StoreUse};
 pub(crate) use staged::Staged;
 use tallyfern_wire::codec::DecodeError;
 
