@@ -104,7 +104,6 @@ impl From<Error> for WalletError {
             Error::Purse(PurseError::Empty | PurseError::Short(_) | PurseError::NoChange(_)) => {
                 Self::TooLittleMoney
             }
-            Error::Purse(PurseError::NotOffered) => Self::NotReady,
             Error::Purse(PurseError::Made(_)) => Self::IdTaken,
             Error::Purse(_) => Self::BadInput,
             Error::Backup(BackupError::Restoring) => Self::NotReady,

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
-use tallyfern_deploy::Roster;
 use tallyfern_deploy::deployment::Deployment;
 use tallyfern_lab::cluster::{Cluster, Shape};
 use tallyfern_lab::script::{Disk, Node, World};
@@ -171,8 +170,6 @@ async fn stay_up(options: &Options, new_shape: Shape) -> anyhow::Result<Infallib
         }
         early.check_none_is_held(cluster.shape(), advice)?;
     }
-    Roster::open(dir)?.turn_on_new_features()?;
-    cluster.reload()?;
     let shape = cluster.shape();
     say(format_args!(
         "{} the cluster in {}: a chain, {} of {} and {}.",

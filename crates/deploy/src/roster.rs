@@ -282,17 +282,6 @@ impl Roster {
         self.record(&[])
     }
 
-    /// Call it only when every node is about to start as this program. A cluster that has yet to be
-    /// ready stays as it is.
-    pub fn turn_on_new_features(&mut self) -> anyhow::Result<()> {
-        let turn_on = Features::of_program(false).without(self.plan.feature_rules().on);
-        if turn_on.is_empty() || self.folder.applied_changes().is_none() {
-            return Ok(());
-        }
-        self.plan.changes.push(Change::Features { turn_on });
-        self.record(&[])
-    }
-
     /// Stores the plan's last change, which has added these nodes.
     fn record(&self, added: &[Node]) -> anyhow::Result<()> {
         ensure!(

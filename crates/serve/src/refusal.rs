@@ -154,7 +154,6 @@ impl From<Error> for Refusal {
             Error::Purse(PurseError::Empty | PurseError::Short(_) | PurseError::NoChange(_)) => {
                 Code::TooLittleMoney
             }
-            Error::Purse(PurseError::NotOffered) => Code::NotReady,
             Error::Purse(PurseError::Made(_)) => Code::KeyTaken,
             Error::Purse(_) => Code::Invalid,
             Error::Sale(cause) if cause.is_clash() => Code::KeyTaken,

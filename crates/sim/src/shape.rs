@@ -83,8 +83,6 @@ pub struct Shape {
     pub block_txs: u32,
     pub penalty_window: u16,
     pub margins: Margins,
-    /// Those that the directory does not turn on.
-    pub features_off: Features,
     pub phone_balance: Amount,
     pub phone_room: Amount,
     /// Without it, relays treat phones as strangers.
@@ -117,7 +115,6 @@ impl Default for Shape {
             block_txs: 2000,
             penalty_window: 24,
             margins: Margins::SHORT,
-            features_off: Features::NONE,
             phone_balance: 1_000_000,
             phone_room: 1_000_000,
             assures_room: true,
@@ -202,10 +199,7 @@ impl Shape {
             group_changes: Vec::new(),
             margins: self.margins,
             currency: None,
-            features: FeatureRules {
-                on: Features::of_program(false).without(self.features_off),
-                required: Vec::new(),
-            },
+            features: FeatureRules { on: Features::of_program(false), required: Vec::new() },
             rotations: Default::default(),
             treasury: Default::default(),
             later: Default::default(),

@@ -12,23 +12,14 @@ use crate::Height;
 #[serde(transparent)]
 pub struct Features(u32);
 
-/// In order of bit. A bit keeps its meaning for good.
+/// In order of bit. A bit keeps its meaning for good. All but the first are part of this version of
+/// the protocol, so nothing asks for them. Signed directories and stored hellos still have them.
 const NAMES: [&str; 6] = ["wake", "tickets", "notes", "waivers", "witnesses", "returns"];
 
 impl Features {
     pub const NONE: Self = Self(0);
     /// A phone leaves a token, and its relay tells the push gateway when a payment waits.
     pub const WAKE: Self = Self::bit(0);
-    /// A relay promises a held payment, so that its payer can show a ticket to a payee with no coverage.
-    pub const TICKETS: Self = Self::bit(1);
-    /// A phone locks notes with no payee, and spends them where neither phone has coverage.
-    pub const NOTES: Self = Self::bit(2);
-    /// A payee gives back a published claim lock that it may no longer open.
-    pub const WAIVERS: Self = Self::bit(3);
-    /// In a group of four or five towers, a claim takes three.
-    pub const WITNESSES: Self = Self::bit(4);
-    /// After a close, the relay pays for the return of the phone's holds, as far as its next channel.
-    pub const RETURNS: Self = Self::bit(5);
     /// All that this release has.
     pub const KNOWN: Self = Self((1 << NAMES.len()) - 1);
 

@@ -1,7 +1,8 @@
 //! A frame is a run of encoded messages, so that all that one turn says travels together.
 //!
-//! The messages of release 0.7.0 never change, and so need no length. Any later one is *wrapped*:
-//! it stands behind a mark and its length, so that a reader can skip it, or its further fields.
+//! The messages of one version of the protocol never change, and so need no length. One that a
+//! later release adds to it is *wrapped*: it stands behind a mark and its length, so that a reader
+//! can skip it, or its further fields.
 
 use serde::{Serialize, de::DeserializeOwned};
 

@@ -180,15 +180,15 @@ pub enum ToRelay {
     },
     /// For up to `MAX_WAIVERS` refunded payments whose holds stand in published commitments.
     AskWaivers(Vec<PaymentHash>),
-    /// Wrapped, with [`Features::WAKE`]. For the push gateway. An empty one takes the last back.
+    /// With [`Features::WAKE`]. For the push gateway. An empty one takes the last back.
     WakeToken(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// Wrapped, with [`Features::TICKETS`]. Once in a session, for a payment that has been proposed.
+    /// Once in a session, for a payment that has been proposed.
     WantPromise(PaymentHash),
-    /// Wrapped. Unless the payment is saved already, it is to end as `NeverSaved`.
+    /// Unless the payment is saved already, it is to end as `NeverSaved`.
     CallOff(PaymentHash),
     /// As `Decline`, for a letter whose order has another payment. Its payer is refunded at once.
     DeclinePaid(PaymentHash),
-    /// Wrapped, with [`Features::NOTES`], as are the next two. It is answered as an `Offer` is.
+    /// It is answered as an `Offer` is.
     OfferNote(Box<NoteOffer>),
     /// For saved, unspent notes of one purse. It is repeated until `Backing` comes.
     AskBacking(Vec<PaymentHash>),
@@ -196,13 +196,13 @@ pub enum ToRelay {
     Assign(Box<Assignment>),
     /// Answers `LaterDirectory`, when the phone has time for it.
     AskDirectory(DirectoryDigests),
-    /// Wrapped. It comes before each word that lets the relay forget a payment.
+    /// It comes before each word that lets the relay forget a payment.
     Bookmark(Bookmark),
-    /// Wrapped. As `Repay`, for this amount, whichever channel and relay had paid it.
+    /// As `Repay`, for this amount, whichever channel and relay had paid it.
     HandBack(PaymentHash, Amount),
-    /// Wrapped, before their releases. These letters are one sale's notes, and go in one update.
+    /// Before their releases. These letters are one sale's notes, and go in one update.
     Together(Vec<PaymentHash>, Extent, Goods),
-    /// Wrapped. Signs the early timeout of the published claim lock that begins with this payment.
+    /// Signs the early timeout of the published claim lock that begins with this payment.
     WaiveClaim(PaymentHash, Signature),
 }
 
@@ -299,18 +299,18 @@ pub enum ToPhone {
     Deliveries(Vec<(PreimageStart, Height)>),
     /// In a greeting, unless there are none: those of the hello's features that this session uses.
     Features(Features),
-    /// Wrapped, with [`Features::WAKE`]. Answers `WakeToken`.
+    /// With [`Features::WAKE`]. Answers `WakeToken`.
     WakeTokenStored,
     /// Alone in its frame: the relay lives, and may be silent for this many milliseconds. Ahead of a
     /// greeting, it has the hello in its line.
     Busy(u16),
     /// Alone in its frame, in place of a greeting: the line is full. Dial again in this many milliseconds.
     ComeBack(u16),
-    /// Wrapped. Answers `WantPromise` once the payee's relay has the letter, unless the payment ends first.
+    /// Answers `WantPromise` once the payee's relay has the letter, unless the payment ends first.
     Promise(PaymentHash, Box<Promise>),
-    /// Wrapped. Answers `AskBacking`.
+    /// Answers `AskBacking`.
     Backing(Box<Backing>),
-    /// Wrapped. Answers `Assign`.
+    /// Answers `Assign`.
     Assigned(Box<Assigned>),
     /// With a signed proposal: the relay's revocation hash for the state after it, so that the phone
     /// can guess that update a round trip sooner.
@@ -319,7 +319,7 @@ pub enum ToPhone {
     LaterDirectory,
     /// Answers `AskDirectory`.
     DirectoryDifference(Box<DirectoryDifference>),
-    /// Wrapped. Whether letters that are named as [`Extent::Lacking`] give their places to others.
+    /// Whether letters that are named as [`Extent::Lacking`] give their places to others.
     MakesWay(bool),
     /// In a greeting, if the relay's replicas agree on the day: its Unix time in seconds. It only
     /// dates the history.

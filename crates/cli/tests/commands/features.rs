@@ -5,10 +5,8 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::sync::mpsc::{Receiver, channel};
 
-use rustix::process::Signal;
 use serde::Deserialize;
 use serde_json::Value;
-use tallyfern_wire::features::Features;
 
 use crate::business::rig::{Daemon, token};
 use crate::rig::{PATIENCE, Rehearsal, Shell, eventually};
@@ -73,23 +71,6 @@ pub fn assert_sleeper_is_woken(shell: &Shell, pushes: &Receiver<String>) {
 
 fn update_over_http(shell: &Shell, token: &str) -> Value {
     Daemon::start(shell, "laggard").client(token).get("/v1/info")["update"].take()
-}
-
-#[test]
-fn up_turns_on_every_feature_that_needs_no_setting_in_an_older_cluster_too() {
-    let (shell, all) = (Shell::new(), Features::of_program(false));
-    let serial_after_a_start = || {
-        assert!(shell.up("--block-ms 200 --replicas 1").stop(Signal::TERM).success());
-        assert_eq!(shell.directory().features.on, all);
-        shell.directory().serial
-    };
-    assert_eq!(serial_after_a_start(), 0);
-
-    let older = shell.read("tallyfern-data/cluster.toml").replace("features =", "# features =");
-    fs::write(shell.path("tallyfern-data/cluster.toml"), older).unwrap();
-    for _ in 0..2 {
-        assert_eq!(serial_after_a_start(), 1);
-    }
 }
 
 #[tokio::test]

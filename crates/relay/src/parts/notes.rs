@@ -87,10 +87,6 @@ impl Notes {
         self.table.get(hash).is_some()
     }
 
-    pub fn is_reserved_against(&self, origin: RelayId, hash: &PaymentHash) -> bool {
-        self.reserver(hash).is_some_and(|reserver| reserver != origin)
-    }
-
     fn reserver(&self, hash: &PaymentHash) -> Option<RelayId> {
         let (_, Taken::Reserved(origin)) = self.table.get(hash)? else { return None };
         Some(*origin)
@@ -200,9 +196,7 @@ mod tests {
         assert!(notes.reserve(one, &[first], 10));
         assert!(!notes.reserve(other, &[second, first], 40) && !notes.has(&second));
         notes.forget_expired(30);
-        assert!(
-            notes.is_reserved_against(other, &first) && !notes.is_reserved_against(one, &first)
-        );
+        assert!(notes.reserver(&first) == Some(one));
         notes.forget_expired(31);
         assert!(!notes.has(&first) && notes.count(Owner::Relay(one)) == 0);
         notes.check().unwrap();

@@ -59,7 +59,7 @@ pub(crate) enum Bid {
     Lowered,
     /// The smaller one that this relay named is of no use to it.
     Insisting,
-    /// The same with no refusal. A guest of 0.7.0 answers each smaller cap so, without end.
+    /// The same with no refusal. It gets no counter, or a guest could haggle without end.
     Repeated,
     /// This relay has insisted, and the peer has no more.
     Last,

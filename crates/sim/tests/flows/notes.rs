@@ -4,13 +4,10 @@ use tallyfern_sim::cheats::Job;
 use tallyfern_sim::{Death, Disk, Party, Shape, World};
 use tallyfern_wallet::phone::TransferStatus::{Deposited, Penalized};
 use tallyfern_wallet::{AcceptError, Event, PurseError, PurseWish};
-use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::{ChannelKind, Side};
 use tallyfern_wire::directory::RelayStatus;
-use tallyfern_wire::features::Features;
-use tallyfern_wire::phone::Hello;
 use tallyfern_wire::purse::SealedTender;
-use tallyfern_wire::{Amount, Height, codec};
+use tallyfern_wire::{Amount, Height};
 
 use crate::{BALANCE, shown, visit};
 
@@ -463,14 +460,12 @@ fn purses_that_come_back_one_by_one_cost_a_restored_phone_next_to_nothing() {
 }
 
 #[test]
-fn an_older_channel_is_spliced_for_its_purses_once_the_feature_is_on() {
-    let shape = Shape { features_off: Features::RETURNS, ..Shape::default() };
-    let mut world = add_bound_purses(World::new(shape));
+fn a_channel_is_spliced_for_its_purses() {
+    let mut world = World::new(Shape::default());
     let kind = |world: &World, phone| world.wallet(phone).channel().unwrap().terms().kind;
     assert_eq!(kind(&world, BUYER), ChannelKind::Phone);
 
-    std::sync::Arc::make_mut(&mut world.env.directory).features.on = Features::of_program(false);
-    world.set_status(0, RelayStatus::Serving);
+    world = add_bound_purses(world);
     [BUYER, TRADER].into_iter().for_each(|phone| sync(&mut world, phone));
     let kinds = [BUYER, TRADER].map(|phone| kind(&world, phone));
     assert_eq!(kinds, [ChannelKind::PrepaidPhone, ChannelKind::Phone]);
@@ -478,31 +473,8 @@ fn an_older_channel_is_spliced_for_its_purses_once_the_feature_is_on() {
 }
 
 #[test]
-fn a_wallet_with_one_purse_keeps_a_channel_that_an_earlier_release_can_restore() {
+fn a_wallet_with_one_purse_keeps_the_usual_kind_of_channel() {
     assert_eq!(market(None).wallet(BUYER).channel().unwrap().terms().kind, ChannelKind::Phone);
-}
-
-#[test]
-fn a_restore_by_an_app_that_cannot_read_the_channel_does_not_close_it() {
-    let mut world = add_bound_purses(market(None));
-    let funding = world.wallet(BUYER).channel().unwrap().terms().funding;
-    world.tap(|frame, _| {
-        let hello = codec::decode::<Hello>(&frame.bytes).ok().filter(|_| frame.is_hello);
-        if let Some(hello) =
-            hello.filter(|_| frame.from == Party::Phone(BUYER) && frame.to.relay().is_some())
-        {
-            let features = hello.features.without(Features::RETURNS);
-            frame.bytes = codec::encode(&Hello { features, ..hello });
-        }
-        tallyfern_sim::Action::Pass
-    });
-    world.restore_from_seed(BUYER);
-    world.wake(BUYER);
-    world.run_for(10_000);
-    assert!(matches!(world.ledger().output(funding), OutputStatus::Unspent { .. }));
-    world.remove_taps();
-    world.run_to_height(world.height() + 2 * BLOCKS);
-    assert!(world.wallet(BUYER).holdings().total() > BALANCE - PURSE / 100);
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tallyfern_wire::features::Features;
 use tallyfern_wire::payment::ticket::PaymentTicket;
 use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::purse::SealedTender;
@@ -42,14 +41,12 @@ pub enum NoTicket {
     Restored,
     #[error("the payment was made from the purse. Give that order again to see its code")]
     InNotes,
-    #[error("this network has not turned the feature tickets on")]
-    FeatureOff,
 }
 
 impl NoTicket {
     /// Whether [`Phone::want_ticket`] and a sync may bring it.
     pub fn may_come(self) -> bool {
-        matches!(self, Self::NotSaved(PaymentStatus::Queued) | Self::Unfetched | Self::FeatureOff)
+        matches!(self, Self::NotSaved(PaymentStatus::Queued) | Self::Unfetched)
     }
 }
 
@@ -69,10 +66,7 @@ impl Store {
             Some(ticket) => return Ok(ticket),
             None if sent.is_note() => NoTicket::InNotes,
             None if sent.payee.is_none() => NoTicket::Restored,
-            None if self.directory()?.features.on.contains(Features::TICKETS) => {
-                NoTicket::Unfetched
-            }
-            None => NoTicket::FeatureOff,
+            None => NoTicket::Unfetched,
         };
         Err(cause.into())
     }

@@ -1,7 +1,6 @@
 //! Which notes the wallet has, lacks and must ask its relay about.
 
 use tallyfern_wire::directory::RelayStatus;
-use tallyfern_wire::features::Features;
 use tallyfern_wire::purse::{Assignment, MAX_NOTES};
 use tallyfern_wire::{Amount, PaymentHash};
 
@@ -133,10 +132,6 @@ impl<'a> PurseQuery<'a> {
         };
         !self.asks().iter().all(may_wait)
             || self.purses.wishes.iter().any(|wish| !self.missing(wish).is_empty())
-    }
-
-    pub fn is_offered(&self) -> bool {
-        self.directory.features.on.contains(Features::NOTES)
     }
 
     /// Nearest cutoff first.

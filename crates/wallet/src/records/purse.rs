@@ -107,8 +107,6 @@ pub struct LostNotes {
 pub enum PurseError {
     #[error(transparent)]
     Pay(#[from] PayError),
-    #[error("this network has not turned the feature notes on")]
-    NotOffered,
     #[error("a purse must be for at least one sale, and its amount a multiple of its step")]
     Terms,
     #[error("notes must last from {least} to {most} blocks")]

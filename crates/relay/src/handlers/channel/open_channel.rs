@@ -6,7 +6,6 @@ use tallyfern_wire::chain::DUST_LIMIT;
 use tallyfern_wire::channel::{ChannelKind, Contribution, MAX_RETURNED_COINS, Open, SPLICE_FEE};
 use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::directory::RelayStatus;
-use tallyfern_wire::features::Features;
 use tallyfern_wire::phone::{HAS_CHANNEL, ToPhone};
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::upgrade::Dropped;
@@ -38,11 +37,7 @@ impl OpenChannelHandler<'_> {
         let Open::Request { kind, guest, host_balance, splice_fee } = request else {
             return Err(Violation(NO_PHONES_CHANNEL));
         };
-        // Until the feature is on, another replica may be unable to read such a channel.
-        let has_returns = self.settings.features_in_use().contains(Features::RETURNS);
-        let is_offered =
-            kind == ChannelKind::Phone || (kind == ChannelKind::PrepaidPhone && has_returns);
-        require(is_offered, NO_PHONES_CHANNEL)?;
+        require(matches!(kind, ChannelKind::Phone | ChannelKind::PrepaidPhone), NO_PHONES_CHANNEL)?;
         require(splice_fee.is_some() == replaces.is_some(), "a request out of turn")?;
         require(!self.utxos.has_any(&guest.coins), "a request names the relay's coins")?;
         let tip = self.chain.height();
@@ -134,8 +129,7 @@ impl OpenChannelHandler<'_> {
         let is_free = guest.coins.is_empty() && guest.balance == balances.guest;
         // The relay cannot tell the payout of refunded holds from another coin. It pays for this as
         // for any splice that a phone asks for.
-        let is_return = self.settings.features_in_use().contains(Features::RETURNS)
-            && terms.kind.has_bell()
+        let is_return = terms.kind.has_bell()
             && guest.coins.len() <= MAX_RETURNED_COINS
             && guest.balance
                 == guest.coins.iter().fold(balances.guest, |sum, it| sum.saturating_add(it.amount));

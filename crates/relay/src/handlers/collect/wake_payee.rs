@@ -17,7 +17,7 @@ impl WakePayeeHandler<'_> {
             && self.members.has(&session.phone())
         {
             self.wakes.keep_token(session.phone(), token);
-            session.tell_wrapped(&ToPhone::WakeTokenStored);
+            session.tell(&ToPhone::WakeTokenStored);
         }
         Ok(())
     }

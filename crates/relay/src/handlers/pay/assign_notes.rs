@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use tallyfern_channel::{Violation, require};
-use tallyfern_wire::features::Features;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Ending, ToPhone};
 use tallyfern_wire::purse::{Assigned, Assignment, NoteAddress, SPEND_KEPT_BLOCKS};
@@ -21,18 +20,17 @@ impl AssignNotesHandler<'_> {
     ) -> Result<(), Violation> {
         require(assignment.is_within_limit(), "an assignment is too long")?;
         let relay = assignment.relay;
-        if self.settings.features_in_use().contains(Features::NOTES)
-            && self.settings.directory.relay(relay).is_some()
+        if self.settings.directory.relay(relay).is_some()
             && self.notes.allows(connection, assignment.notes.len(), self.context.now_ms)
         {
-            self.peers.tell_wrapped(relay, ToPeer::Assign(connection.0, assignment));
+            self.peers.tell(relay, ToPeer::Assign(connection.0, assignment));
         }
         Ok(())
     }
 
     pub fn pass_answer_on(&mut self, asker: u64, answer: Box<Assigned>) {
         let session = self.sessions.touch(ConnectionId(asker)).filter(|_| answer.is_within_limit());
-        session.into_iter().for_each(|it| it.tell_wrapped(&ToPhone::Assigned(answer.clone())));
+        session.into_iter().for_each(|it| it.tell(&ToPhone::Assigned(answer.clone())));
     }
 
     pub fn on_assignment(&mut self, from: RelayId, asker: u64, assignment: &Assignment) {
@@ -63,7 +61,7 @@ impl AssignNotesHandler<'_> {
         let mut rivals = lost.iter().filter_map(|hash| self.notes.spend_of(hash));
         let rival = rivals.find(|it| it.purse == spend.purse).cloned();
         let answer = Assigned { id: assignment.id(), lost, rival };
-        self.peers.tell_wrapped(from, ToPeer::Assigned(asker, answer.into()));
+        self.peers.tell(from, ToPeer::Assigned(asker, answer.into()));
     }
 
     fn spendable(

@@ -1,7 +1,7 @@
-//! The feature *notes*: signing for a phone's unspent notes, and reserving the hashes of bound ones.
+//! Signing for a phone's unspent notes, and reserving the hashes of bound ones.
 //!
 //! A buyer knows his notes' hashes. If he used one at its payee's relay, the note could need a second
-//! trunk, and a wallet of 0.7.0 could take a smaller payment for it.
+//! trunk.
 
 use std::collections::BTreeSet;
 
@@ -35,7 +35,7 @@ impl BackNotesHandler<'_> {
         match found.filter(|(purse, _)| purse.payer == self.sessions[&connection].phone()) {
             Some((Purse { name, bound_at: Some(relay), .. }, _)) => {
                 self.keep_cover().state_to(relay);
-                self.peers.tell_wrapped(relay, ToPeer::Reserve(hashes, name.expiry))
+                self.peers.tell(relay, ToPeer::Reserve(hashes, name.expiry))
             }
             Some((purse, leaves)) => self.send_backing(purse, &leaves),
             None => {}
@@ -52,7 +52,7 @@ impl BackNotesHandler<'_> {
             && hashes.iter().all(is_unused)
             && self.notes.reserve(origin, &hashes, until)
         {
-            self.peers.tell_wrapped(origin, ToPeer::Reserved(hashes, until));
+            self.peers.tell(origin, ToPeer::Reserved(hashes, until));
         }
     }
 
@@ -70,7 +70,7 @@ impl BackNotesHandler<'_> {
                 ((&self.settings.seed, &self.context.identity_key), self.chain.height());
             leaves.iter().for_each(|leaf| _ = self.payments.promise(&leaf.hash, height));
             let backing = Backing::sign(keys, &self.settings.directory, height, &name, leaves);
-            session.tell_wrapped(&ToPhone::Backing(backing.into()));
+            session.tell(&ToPhone::Backing(backing.into()));
         }
     }
 

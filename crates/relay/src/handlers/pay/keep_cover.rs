@@ -140,7 +140,7 @@ impl KeepCoverHandler<'_> {
             let answer = self.allow(origin, face, &payee, is_covered || takes_no_coins);
             answer.inspect(|()| self.await_letter(origin, face.amount, is_covered))
         };
-        self.peers.tell_wrapped(origin, ToPeer::Allowed(asker, face.hash, answer));
+        self.peers.tell(origin, ToPeer::Allowed(asker, face.hash, answer));
     }
 
     fn await_letter(&mut self, origin: RelayId, amount: Amount, is_covered: bool) {

@@ -1,6 +1,5 @@
 //! Whether a phone is surely there, and able to claim.
 
-use tallyfern_wire::features::Features;
 use tallyfern_wire::phone::ToPhone;
 
 use crate::timing::{BUSY_AHEAD_MS, PHONE_ANSWER_MS, SESSION_BUSY_MS, WARY_MS};
@@ -14,8 +13,6 @@ pub(crate) struct Presence {
     wary_until_ms: u64,
     /// The phone has been told that the relay may be silent until then.
     patient_until_ms: u64,
-    /// Those that the phone has, and knows to be on.
-    features: Features,
 }
 
 impl Presence {
@@ -26,16 +23,7 @@ impl Presence {
             has_towers: false,
             wary_until_ms: 0,
             patient_until_ms: 0,
-            features: Features::NONE,
         }
-    }
-
-    pub fn agree_on(&mut self, features: Features) {
-        self.features = features;
-    }
-
-    pub fn can_waive_claims(&self) -> bool {
-        self.features.contains(Features::WAIVERS)
     }
 
     pub fn on_heard(&mut self, now_ms: u64) {

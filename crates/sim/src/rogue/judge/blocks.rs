@@ -176,8 +176,7 @@ mod tests {
     /// Seed 94100002. The relay publishes, so nothing in the split leads to a coin of the phone's.
     #[test]
     fn a_phone_may_have_paid_just_what_its_holds_put_into_their_split() {
-        let features_off = tallyfern_wire::features::Features::RETURNS;
-        let mut world = World::new(Shape { penalty_window: 8, features_off, ..Shape::default() });
+        let mut world = World::new(Shape { penalty_window: 8, ..Shape::default() });
         for _ in 0..286 {
             world.pay(0, 1, 1, Expiry::After(1000)).unwrap();
         }

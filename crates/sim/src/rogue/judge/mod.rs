@@ -279,7 +279,6 @@ fn is_open(world: &World, channel: &Channel) -> bool {
 #[cfg(test)]
 mod tests {
     use tallyfern_wallet::{Expiry, OutgoingStage};
-    use tallyfern_wire::features::Features;
 
     use super::*;
     use crate::Shape;
@@ -289,9 +288,7 @@ mod tests {
     #[test]
     fn after_a_forced_close_a_theft_of_one_unit_is_found() {
         for (holds, is_claiming) in [(0, true), (3, false), (400, false)] {
-            let features_off = if holds > 3 { Features::RETURNS } else { Features::NONE };
-            let mut world =
-                World::new(Shape { penalty_window: 8, features_off, ..Shape::default() });
+            let mut world = World::new(Shape { penalty_window: 8, ..Shape::default() });
             let judge = Judge::seat(&mut world);
             for _ in 0..holds {
                 world.pay(0, 1, 2000, Expiry::After(60)).unwrap();

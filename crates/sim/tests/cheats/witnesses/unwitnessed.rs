@@ -1,7 +1,5 @@
 //! Groups of four that are as weak as groups of three.
 
-use tallyfern_wire::features::Features;
-
 use super::*;
 
 /// The only honest tower with the record stops, and the relay absconds with what it has learnt.
@@ -28,11 +26,6 @@ fn parted(shape: Shape) -> Plot {
 #[test]
 fn control_a_group_of_four_with_witnesses_lets_no_colluder_steal() {
     assert_not_robbed(parted(four()));
-}
-
-#[test]
-fn a_group_of_four_lets_no_colluder_steal_without_the_feature() {
-    assert_not_robbed(parted(Shape { features_off: Features::WITNESSES, ..four() }));
 }
 
 #[test]

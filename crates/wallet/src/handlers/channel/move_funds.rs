@@ -17,15 +17,14 @@ use crate::records::home::Custody;
 use crate::timing::LETTERS_FIRST_MS;
 
 impl MoveFundsHandler<'_> {
-    /// No earlier release can restore the newest kind, so only a wallet with many notes asks for it.
+    /// Only a wallet with many notes needs the kind whose reserve pays for hundreds of holds.
     pub fn next_kind(&self) -> ChannelKind {
         let is_needed = self.channels.usable_home().is_some_and(|home| {
             let (kind, holds) = (home.channel.terms().kind, home.channel.state().locks.len());
             kind == ChannelKind::PrepaidPhone
                 || (need_prepaid_kind(kind, holds) && !self.purses.all.is_empty())
         });
-        let is_offered = self.link.session().is_some_and(|it| it.application.has_returns());
-        if is_needed && is_offered { ChannelKind::PrepaidPhone } else { ChannelKind::Phone }
+        if is_needed { ChannelKind::PrepaidPhone } else { ChannelKind::Phone }
     }
 
     pub fn ask_for_splice(&mut self) {

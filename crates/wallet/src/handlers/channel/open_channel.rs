@@ -145,8 +145,7 @@ impl OpenChannelHandler<'_> {
             let ended = self.channels.ended.iter().filter(|it| Some(it.index) == own.channel);
             ended.flat_map(Home::states).any(|state| !state.locks.is_empty())
         };
-        let are_free = application.has_returns()
-            && home.channel.terms().kind.has_bell()
+        let are_free = home.channel.terms().kind.has_bell()
             && !application.was_refused()
             && !matches!(self.funds.wish, Some(Wish::Withdraw { .. }))
             && coins.iter().all(had_holds);

@@ -25,7 +25,7 @@ impl VouchForStateHandler<'_> {
     pub fn say_step(&mut self, mut step: Step) {
         // The step may be the one that would save these.
         for hash in self.outgoing.select(|it| it.is_being_called_off() && it.outcome.is_none()) {
-            self.link.talk().say_wrapped(&ToRelay::CallOff(hash));
+            self.link.say(&ToRelay::CallOff(hash));
         }
         let signed = self.channels.home.as_ref().filter(|_| step.commitment.is_some());
         if let Some((home, changes)) =

@@ -9,7 +9,6 @@ use tallyfern_channel::tx::waive_claims;
 use tallyfern_channel::{LiveState, State};
 use tallyfern_wire::channel::{ClaimLock, Side};
 use tallyfern_wire::deadlines::{SETTLE_BLOCKS, is_final};
-use tallyfern_wire::features::Features;
 use tallyfern_wire::payment::Letter;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{Height, PaymentHash};
@@ -80,7 +79,6 @@ impl ClaimAfterCloseHandler<'_> {
             && !home.is_restored()
             && !home.was_undone()
             && state.claimed_hashes().all(|hash| !home.shown.contains(hash))
-            && self.directory.features.on.contains(Features::WAIVERS)
             && state.claims.iter().all(|lock| self.claims().is_past_waiting(lock, tip))
     }
 
@@ -124,7 +122,7 @@ impl ClaimAfterCloseHandler<'_> {
         }
         for (line, hash, signature) in Vec::from_iter(self.unopened.waivers()) {
             if self.conversation().is_here(line) && self.link.talk().inquiries.waive_claim(hash) {
-                self.link.talk().say_wrapped(&ToRelay::WaiveClaim(hash, signature));
+                self.link.say(&ToRelay::WaiveClaim(hash, signature));
             }
         }
     }

@@ -138,7 +138,7 @@ impl EndClaimHandler<'_> {
         }
     }
 
-    /// A relay of 0.7.0 knows no `HandBack`, and takes a repayment only by this word.
+    /// In the channel that paid it, the relay knows the amount, and checks that it was refunded.
     fn offer_repayment(&mut self, hash: PaymentHash) {
         if self
             .incoming

@@ -77,7 +77,7 @@ impl RepayDebtHandler<'_> {
                 && !is_repaying(self.channels.home(), &got)
                 && self.link.talk().answers.hand_back(hash)
             {
-                self.link.talk().say_wrapped(&ToRelay::HandBack(hash, amount));
+                self.link.say(&ToRelay::HandBack(hash, amount));
                 self.waits.time_verdicts(true, self.context.now_ms());
             }
         }

@@ -61,7 +61,7 @@ impl WritePagesHandler<'_> {
         if let Some((page, session)) =
             page.zip(self.link.session_mut().filter(|it| it.is_welcomed()))
         {
-            session.say_wrapped(&ToRelay::Bookmark(Bookmark::new(&self.settings.seed, page)));
+            session.say(&ToRelay::Bookmark(Bookmark::new(&self.settings.seed, page)));
         }
     }
 

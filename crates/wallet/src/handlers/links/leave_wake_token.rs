@@ -17,7 +17,7 @@ impl LeaveWakeTokenHandler<'_> {
         if let Some(token) = self.conversation().owed_wake_token().cloned()
             && !self.link.talk().waking.awaits_answer()
         {
-            self.link.talk().say_wrapped(&ToRelay::WakeToken(token.to_bytes()));
+            self.link.say(&ToRelay::WakeToken(token.to_bytes()));
             self.link.talk().waking.on_sent(token);
         }
     }

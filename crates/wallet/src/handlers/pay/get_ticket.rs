@@ -13,7 +13,7 @@ const RELAYS_MS: u64 = 2000;
 impl GetTicketHandler<'_> {
     /// The question leaves with the phone's signature on the hold.
     pub fn ask_for_promises(&mut self) {
-        if !self.link.session().is_some_and(|it| it.is_welcomed() && it.promises.are_offered()) {
+        if !self.link.session().is_some_and(|it| it.is_welcomed()) {
             return;
         }
         let is_wanted = |sent: &Outgoing| {
@@ -25,7 +25,7 @@ impl GetTicketHandler<'_> {
         let until_ms = self.context.now_ms() + RELAYS_MS + self.speed().patience_ms(2);
         let session = self.link.talk();
         for hash in session.promises.ask(&wanted, until_ms) {
-            session.say_wrapped(&ToRelay::WantPromise(hash));
+            session.say(&ToRelay::WantPromise(hash));
         }
         let awaited = session.promises.awaited_until_ms();
         if awaited.is_some_and(|at_ms| self.effects.is_due(self.context, at_ms)) {

@@ -3,7 +3,6 @@
 use tallyfern_channel::{Draft, Stake};
 use tallyfern_wire::channel::{ChannelKind, Coin, Open};
 use tallyfern_wire::crypto::DhPublic;
-use tallyfern_wire::features::Features;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Amount, RevocationSecret};
 
@@ -49,7 +48,6 @@ pub(crate) enum Stage {
 #[derive(Default)]
 pub(crate) struct Application {
     applying: Option<Box<Applying>>,
-    has_returns: bool,
     not_before_ms: u64,
     has_asked_for_splice: bool,
     /// For a splice that only this session knows to be due.
@@ -64,14 +62,6 @@ pub(crate) struct Application {
 }
 
 impl Application {
-    pub fn on_features(&mut self, features: Features) {
-        self.has_returns = features.contains(Features::RETURNS);
-    }
-
-    pub fn has_returns(&self) -> bool {
-        self.has_returns
-    }
-
     /// Of the splice that is under way.
     pub fn fee(&self) -> Option<Amount> {
         self.applying.as_ref()?.fee

@@ -1,6 +1,5 @@
 //! What lasts as long as one conversation. Each concern owns its part.
 
-use tallyfern_wire::features::Features;
 use tallyfern_wire::frame::Frames;
 use tallyfern_wire::phone::{ChannelStatus, ToRelay};
 
@@ -52,12 +51,6 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn on_features(&mut self, features: Features) {
-        self.waking.on_features(features);
-        self.promises.on_features(features);
-        self.application.on_features(features);
-    }
-
     pub fn is_welcomed(&self) -> bool {
         self.stage >= Stage::Welcomed
     }
@@ -124,11 +117,6 @@ impl Session {
         if matches!(message, ToRelay::Upload(_)) {
             self.frames.end_frame();
         }
-    }
-
-    /// For a message of an optional feature.
-    pub fn say_wrapped(&mut self, message: &ToRelay) {
-        self.frames.push_wrapped(message);
     }
 
     /// `Ready` goes last, so that the relay's first update takes in all that the phone wants.

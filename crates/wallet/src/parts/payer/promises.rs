@@ -3,28 +3,18 @@
 use std::collections::BTreeSet;
 
 use tallyfern_wire::PaymentHash;
-use tallyfern_wire::features::Features;
 
 /// A relay signs only so many again for a phone that has missed its answers.
 const MAX_UNANSWERED: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Promises {
-    are_offered: bool,
     unanswered: BTreeSet<PaymentHash>,
     /// A promise needs the payee's relay, which may be down. So a sync waits no longer than this.
     awaited_until_ms: Option<u64>,
 }
 
 impl Promises {
-    pub fn on_features(&mut self, features: Features) {
-        self.are_offered = features.contains(Features::TICKETS);
-    }
-
-    pub fn are_offered(&self) -> bool {
-        self.are_offered
-    }
-
     /// `wanted` is oldest first. Gives those to ask for now: the newest, whose payer may be at the stall.
     pub fn ask(&mut self, wanted: &[PaymentHash], until_ms: u64) -> Vec<PaymentHash> {
         self.unanswered.retain(|hash| wanted.contains(hash));

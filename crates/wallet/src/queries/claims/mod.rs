@@ -6,7 +6,6 @@ mod revealing;
 use tallyfern_channel::ClaimBatch;
 use tallyfern_wire::PaymentHash;
 use tallyfern_wire::channel::ClaimLock;
-use tallyfern_wire::features::Features;
 use tallyfern_wire::payment::Face;
 
 use crate::borrows::ClaimsQuery;
@@ -36,13 +35,7 @@ impl ClaimsQuery<'_> {
         };
         claim.hashes.iter().all(|hash| inbox.face(hash).is_some_and(outlasts))
             && claim.window >= margins.window()
-            && self.towers_can_claim(claim)
             && high < margins.payee_deadline(claim)
-    }
-
-    /// Every tower has a feature that the directory has on.
-    fn towers_can_claim(&self, claim: &ClaimLock) -> bool {
-        !claim.is_waivable || self.directory.features.on.contains(Features::WAIVERS)
     }
 
     /// A deep reorg may have taken the first claim back, and an honest relay then offers it again.

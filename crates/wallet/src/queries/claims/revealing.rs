@@ -52,6 +52,6 @@ impl ClaimsQuery<'_> {
         };
         claim_term(locks).is_some_and(|term| {
             term.window >= self.directory.margins.window() && term.admits_upload(published, tip)
-        }) && locks.iter().all(|lock| is_due(lock) && self.towers_can_claim(lock))
+        }) && locks.iter().all(is_due)
     }
 }

@@ -199,7 +199,7 @@ impl UpdateChannelHandler<'_> {
         if let Destination::Payee(relay, address) = &offer.to {
             let (notice, held) = (address.notice.clone().into(), self.payments.held_for(*relay));
             let inquiry = ToPeer::Allow { asker: connection.0, face: offer.face, notice, held };
-            self.peers.tell_wrapped(*relay, inquiry);
+            self.peers.tell(*relay, inquiry);
         }
         self.sessions[&connection].await_answer(offer, self.context.now_ms, self.effects);
     }

@@ -61,7 +61,7 @@ impl ClaimLettersHandler<'_> {
             }
         }
         // A payment on its own can hold no other up.
-        let is_waivable = taken > 1 && self.sessions[&connection].presence().can_waive_claims();
+        let is_waivable = taken > 1;
         batch.into_locks().into_iter().map(|lock| ClaimLock { is_waivable, ..lock }).collect()
     }
 

@@ -5,7 +5,6 @@ mod declines;
 use std::collections::BTreeSet;
 
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::features::Features;
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::payment::{Face, Notice};
 use tallyfern_wire::peer::{ToPeer, Wish};
@@ -79,7 +78,7 @@ impl KeepMailboxHandler<'_> {
             .get((origin, hash))
             .is_some_and(|it| (it.is_waiting() || it.is_pending()) && !self.mail.is_rival(it))
         {
-            self.peers.tell_wrapped(origin, ToPeer::Pinned(hash));
+            self.peers.tell(origin, ToPeer::Pinned(hash));
         }
     }
 
@@ -150,11 +149,7 @@ impl KeepMailboxHandler<'_> {
 
     fn may_have_mail(&self, payee: PhoneId, origin: RelayId, hash: &PaymentHash) -> bool {
         // One channel must not have two payments with one preimage. Only its phone can cause that.
-        let is_payer = origin != self.settings.id
-            && self.payments.get(hash).is_some_and(|it| it.payer == payee);
-        // A wallet of 0.7.0 can claim a false letter that came just before it accepted the note.
-        let is_exposed = || !self.members.features(&payee).contains(Features::WAIVERS);
-        !(is_payer || self.notes.is_reserved_against(origin, hash) && is_exposed())
+        origin == self.settings.id || self.payments.get(hash).is_none_or(|it| it.payer != payee)
     }
 
     /// A letter with this hash has come or gone, so the payee may have a new one to deal with.

@@ -37,7 +37,7 @@ impl FollowPlanHandler<'_> {
         tracing::info!(%relay, %tag, "retiring a trunk");
         self.peers.tell(relay, ToPeer::Retire(tag));
         if is_pressing {
-            self.peers.tell_wrapped(relay, ToPeer::Hurry(tag));
+            self.peers.tell(relay, ToPeer::Hurry(tag));
         }
         self.on_retire(relay, tag, is_pressing);
     }

@@ -2,23 +2,10 @@
 
 use tallyfern_wire::PhoneId;
 use tallyfern_wire::backup::Generation;
-use tallyfern_wire::channel::ChannelKind;
-use tallyfern_wire::features::Features;
 
 use crate::borrows::AdmitHelloHandler;
 
 impl AdmitHelloHandler<'_> {
-    /// An earlier app that restored such a channel would have it closed, and then drop its holds.
-    pub(super) fn can_read_its_channels(&self, phone: PhoneId, features: Features) -> bool {
-        let is_later =
-            |tag| self.channels.seen(&tag).channel.terms().kind == ChannelKind::PrepaidPhone;
-        features.contains(Features::RETURNS)
-            || !(self.channels.current(&phone).into_iter())
-                .chain(self.channels.attempts(phone))
-                .chain(self.channels.closing(phone))
-                .any(is_later)
-    }
-
     /// A wallet says its generation before it can open a channel, so a replayed hello closes nothing
     /// more. Strangers leave no record.
     pub(super) fn admit_generation(&mut self, phone: PhoneId, generation: Option<Generation>) {

@@ -101,7 +101,7 @@ impl AdmitHelloHandler<'_> {
         let hello = codec::decode_padded::<Hello>(bytes)
             .ok()
             .filter(|it| it.lookups.len() <= MAX_LOOKUPS && it.offers.len() <= MAX_EARLY_OFFERS);
-        let Some(hello) = hello.filter(|it| self.can_read_its_channels(phone, it.features)) else {
+        let Some(hello) = hello else {
             self.effects.close_at_once(connection);
             return None;
         };

@@ -36,9 +36,6 @@ impl GreetPhoneHandler<'_> {
         if !features.is_empty() {
             session.tell(&ToPhone::Features(features));
         }
-        if hello.directory >= self.settings.directory.serial {
-            session.presence_mut().agree_on(features);
-        }
         let (tag, their_state) = (session.tag(), hello.channel.map_or(0, |(_, state)| state));
         let news = self.channels.news(tag, their_state);
         for &bucket in &hello.lookups {

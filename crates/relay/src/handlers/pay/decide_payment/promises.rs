@@ -1,7 +1,6 @@
 //! The feature *tickets*: promising a payment to its payee, through its payer (R29).
 
 use tallyfern_channel::Violation;
-use tallyfern_wire::features::Features;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Promise, Promised, ToPhone};
 use tallyfern_wire::{ConnectionId, PaymentHash, RelayId};
@@ -16,8 +15,7 @@ impl DecidePaymentHandler<'_> {
         hash: PaymentHash,
     ) -> Result<(), Violation> {
         let session = &mut self.sessions[&connection];
-        let is_on = self.settings.features_in_use().contains(Features::TICKETS);
-        let own = self.payments.get(&hash).filter(|it| is_on && it.payer == session.phone());
+        let own = self.payments.get(&hash).filter(|it| it.payer == session.phone());
         // A close may move its payee to any relay.
         let own = own.filter(|it| it.face.amount <= self.settings.largest_on_trunk());
         let Some(payment) = own.filter(|it| it.outcome().is_none() && !it.is_note()) else {
@@ -34,7 +32,7 @@ impl DecidePaymentHandler<'_> {
     /// Not before the payee's relay has taken the notice, as a payer can make it refuse one.
     pub(super) fn pin_if_wanted(&mut self, hash: PaymentHash) {
         if let Some(payment) = self.payments.take_due_promise(&hash) {
-            self.peers.tell_wrapped(payment.payee_relay, ToPeer::Pin(hash));
+            self.peers.tell(payment.payee_relay, ToPeer::Pin(hash));
         }
     }
 
@@ -51,7 +49,7 @@ impl DecidePaymentHandler<'_> {
         let promised = Promised { face, release_hash, notice, spare, bucket };
         let own = (self.settings.id, &self.context.identity_key);
         let promise = Promise::sign(&self.settings.directory, own, payee_relay, height, promised);
-        session.tell_wrapped(&ToPhone::Promise(hash, Box::new(promise)));
+        session.tell(&ToPhone::Promise(hash, Box::new(promise)));
         Some(())
     }
 }

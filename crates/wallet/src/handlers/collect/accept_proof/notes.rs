@@ -1,6 +1,5 @@
 //! Taking a buyer's notes with no coverage.
 
-use tallyfern_wire::features::Features;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::purse::{Funded, SealedTender, Tender};
@@ -62,9 +61,7 @@ impl AcceptProofHandler<'_> {
         let tender = code.open(&key)?;
         let funded = tender.check((&payee, &key), self.directory)?;
         let Tender { purse, payee_relay, .. } = tender;
-        if !self.directory.features.on.contains(Features::NOTES)
-            || self.directory.status(purse.relay).has_ended()
-        {
+        if self.directory.status(purse.relay).has_ended() {
             Err(AcceptError::OutOfReach(purse.relay))
         } else if payee_relay != own && !self.relays.past_relays.contains(&payee_relay) {
             Err(AcceptError::OutOfReach(payee_relay))

@@ -56,7 +56,7 @@ impl ClaimLettersHandler<'_> {
             .inbox
             .name_sales(accepted, forgotten_until, locked)
             .iter()
-            .for_each(|it| session.say_wrapped(it));
+            .for_each(|it| session.say(it));
     }
 
     /// Only while towers answer, as a claim that they cannot guard would tie up the relays.

@@ -54,10 +54,7 @@ impl OfferPaymentHandler<'_> {
             self.link.talk().lookups = lookups;
             match offer {
                 Ok(offer) => {
-                    match offer {
-                        ToRelay::OfferNote(_) => self.link.talk().say_wrapped(&offer),
-                        _ => self.link.say(&offer),
-                    }
+                    self.link.say(&offer);
                     self.link.talk().offers.make(hash);
                     self.link.talk().presigning.give(Cue::Change);
                 }

@@ -46,7 +46,7 @@ impl PurseHandler<'_> {
             if let Ask::Assign(id) = ask {
                 self.purses.note_submission(id, Submission::Sent);
             }
-            self.link.talk().say_wrapped(&message);
+            self.link.say(&message);
             let again_at_ms = self.link.talk().inquiries.notes.make(ask, answer_by_ms);
             self.effects.is_due(self.context, again_at_ms);
         }

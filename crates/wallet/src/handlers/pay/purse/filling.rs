@@ -34,7 +34,6 @@ impl PurseHandler<'_> {
 
     fn check_wish(&mut self, wish: &PurseWish) -> Result<(), PurseError> {
         let require = |holds: bool, error: PurseError| holds.then_some(()).ok_or(error);
-        require(self.notes().is_offered(), PurseError::NotOffered)?;
         self.payments().check_orders(&[])?;
         require(wish.amount <= MAX_AMOUNT, PayError::Amount.into())?;
         require(wish.sales > 0 && wish.amount.is_multiple_of(wish.step), PurseError::Terms)?;
