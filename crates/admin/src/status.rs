@@ -446,7 +446,7 @@ impl Status {
         self.version.split('.').map_while(|it| it.parse::<u32>().ok()).lt(release)
     }
 
-    /// `deploy drain-payments` gives the replicas of a release before 0.7.0 the serial 0.
+    /// The `deploy drain-payments` of 0.8.0 gives the replicas of a release before 0.7.0 the serial 0.
     pub(crate) fn is_draining_payments(&self) -> bool {
         matches!(&self.role, Role::Relay(it) if it.directory_serial == 0) && self.is_before([0, 7])
     }

@@ -1,6 +1,4 @@
 //! The operator's commands while 0.6.2 still runs. Stand-ins answer for its nodes.
-//!
-//! `releases/drained.sh` drains the release itself.
 
 use std::fs;
 
@@ -9,7 +7,6 @@ use tallyfern_deploy::Node;
 use tallyfern_deploy::deployment::Deployment;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::config::read_toml;
-use tallyfern_wire::directory::Directory;
 
 use crate::hosts::Machines;
 use crate::unfinished::answer_with;
@@ -47,14 +44,6 @@ fn with_a_held_payment() -> Machines {
     machines
 }
 
-fn directories_in_use(machines: &Machines) -> [Directory; 3] {
-    [0, 1, 2].map(|host| {
-        let path = machines.path(host, &format!("root/config/relay-0.{host}.toml"));
-        let config: Value = read_toml(&path).unwrap();
-        Directory::read(&path.with_file_name(config["directory"].as_str().unwrap()), None).unwrap()
-    })
-}
-
 #[test]
 fn a_forced_stop_is_refused_while_0_6_2_holds_a_payment() {
     let machines = with_a_held_payment();
@@ -63,22 +52,6 @@ fn a_forced_stop_is_refused_while_0_6_2_holds_a_payment() {
     assert!((0..3).all(runs));
     machines.deploy("stop --force --move-cutoffs");
     assert!(!(0..3).any(runs));
-}
-
-#[test]
-fn a_drain_restarts_each_replica_with_another_fee_and_is_called_off_after_the_plan_has_changed() {
-    let machines = with_a_held_payment();
-    let before = directories_in_use(&machines);
-    let said = machines.deploy("drain-payments --key signing.key");
-    assert!(said.contains("still hold 1 payment"), "{said}");
-    assert_eq!(said.matches("Restarting relay-0.").count(), 3);
-    for draining in directories_in_use(&machines) {
-        assert!(draining.serial == 0 && draining.relays[0].fee != before[0].relays[0].fee);
-    }
-    machines.deploy("add-group --key signing.key");
-    let said = machines.deploy("drain-payments --call-off");
-    assert_eq!(said.matches("Restarting relay-0.").count(), 3);
-    assert_eq!(directories_in_use(&machines), before);
 }
 
 struct SingleChain;

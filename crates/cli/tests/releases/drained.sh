@@ -2,6 +2,8 @@
 # Drains a network that a release before 0.7.0 runs, checks each step, and keeps it as a fixture.
 #
 #     drained.sh OLD NEW NAME      writes deployed/NAME-drained.tar.xz beside this script
+#
+# NEW is the program of 0.8.0, which has `deploy drain-payments`.
 set -euo pipefail
 
 old=$(realpath "${1:?name the old program}")

@@ -42,9 +42,6 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
             say(KernelLimits::read(Path::new("/proc/sys")))?
         }
         Command::CheckDisk { disk } => check_disk(disk)?,
-        Command::DrainPayments { key, call_off } => {
-            say(drain_payments(&open()?, key.as_deref().filter(|_| !call_off), options)?)?
-        }
         Command::Apply { .. } | Command::ReplaceSite { .. } => {
             let mut deployment = open()?;
             for setting in deployment.record_settings()? {
@@ -175,25 +172,6 @@ fn operation<'a>(
         may_move_cutoffs: options.upgrade.move_cutoffs,
         tell: &|line| drop(say(line)),
     })
-}
-
-/// With no `key`, it calls the drain off.
-fn drain_payments(
-    deployment: &Deployment,
-    key: Option<&Path>,
-    options: &Options,
-) -> anyhow::Result<String> {
-    let program = local::this_program()?;
-    let operation = operation(deployment, options, &program)?;
-    let Some(key) = key else {
-        block_on(operation.call_off_drain())?;
-        return Ok("The relays take payments again.".into());
-    };
-    let held = block_on(operation.drain_payments(&deployment.signing_key(key)?))?;
-    Ok(format!(
-        "The relays reject new payments, and still hold {}. Upgrade once `status` shows none.",
-        count(held, "payment")
-    ))
 }
 
 fn apply_everywhere(deployment: &Deployment, options: &Options) -> anyhow::Result<()> {

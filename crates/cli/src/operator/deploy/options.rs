@@ -86,16 +86,6 @@ pub enum Command {
         #[arg(long, value_name = "FILE", env = "TALLYFERN_SIGNING_KEY")]
         key: Option<PathBuf>,
     },
-    /// Before an upgrade from 0.6.2 or earlier: reject new payments, so that the held ones can end.
-    DrainPayments {
-        /// The file of the key that signs the directory.
-        #[arg(long, value_name = "FILE", env = "TALLYFERN_SIGNING_KEY")]
-        #[arg(required_unless_present = "call_off")]
-        key: Option<PathBuf>,
-        /// Have the old release take payments again.
-        #[arg(long)]
-        call_off: bool,
-    },
     /// What `apply` runs on each host, before it changes any.
     #[command(hide = true)]
     CheckHost { root: PathBuf, running_units: Vec<String> },
