@@ -1,7 +1,7 @@
 //! Orders, names and refunds.
 
 use tallyfern_wallet::phone::{
-    self, NewOrder, OrderReport, OrderState, RefundOrder, Sale, payee_name,
+    self, NewOrder, OrderReport, OrderState, RefundOrder, Sale, asked_time, payee_name,
 };
 use tallyfern_wallet::{Profile, Span};
 use tallyfern_wire::invoice::Invoice;
@@ -147,6 +147,16 @@ impl Wallet {
     /// Anonymous payments carry neither this wallet's name nor its address for a refund.
     fn set_anonymous(&self, is_anonymous: bool) -> Result<(), WalletError> {
         self.edit_profile(|profile| profile.pays_anonymously = is_anonymous)
+    }
+
+    /// This wallet's requests then ask each payer for at least this time. With none, each payer chooses.
+    fn set_time_to_collect(&self, seconds: Option<u64>) -> Result<(), WalletError> {
+        self.change(|phone| phone.set_time_to_collect(seconds.map(Span::from_seconds)))
+    }
+
+    fn time_to_collect(&self) -> Result<Option<u64>, WalletError> {
+        let wallet = self.reader()?.wallet()?;
+        Ok(asked_time(&wallet.invoice(), wallet.directory()).map(Span::seconds))
     }
 
     /// Show it before the user confirms a payment.

@@ -146,14 +146,18 @@ impl Wallet {
     }
 
     /// The times that a payment would get, for the user to confirm. The payee has a day to collect
-    /// it, unless one of the two arguments says otherwise.
-    #[uniffi::method(default(collect_within_seconds = None, expiry_blocks = None))]
+    /// it, unless one of the first two arguments says otherwise. Give the `request` too, as it can ask for more.
+    #[uniffi::method(default(collect_within_seconds = None, expiry_blocks = None, request = None))]
     fn lifetime(
         &self,
         collect_within_seconds: Option<u64>,
         expiry_blocks: Option<u32>,
+        request: Option<String>,
     ) -> Result<Lifetime, WalletError> {
-        self.life_of(collect_within_seconds, expiry_blocks).map(Lifetime::from)
+        let chosen = self.life_of(collect_within_seconds, expiry_blocks)?;
+        let Some(request) = request else { return Ok(chosen.into()) };
+        let invoice = request.parse::<PaymentRequest>()?.invoice;
+        Ok(chosen.for_payee(&invoice, &self.reader()?.directory()?).into())
     }
 
     /// What comes on top of `amount`. A refund returns it.

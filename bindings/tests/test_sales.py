@@ -35,3 +35,13 @@ def test_an_order_is_paid_once_and_refunded_in_parts(make: Callable[..., Wallet]
         shop.refund(reference, 2, 2001)
     assert shop.refund(reference, 2).sale.refund_of == reference
     assert [(it.state, it.refunded) for it in shop.orders()] == [(OrderState.REFUNDED, 2500)]
+
+
+def test_a_request_asks_for_its_payees_time_to_collect(make: Callable[..., Wallet]) -> None:
+    buyer, trader = make("buyer", 100_000), make("trader")
+    with pytest.raises(WalletError.BadInput, match="time to collect"):
+        trader.set_time_to_collect(10**6)
+    trader.set_time_to_collect(36_000)
+    assert trader.time_to_collect() == 36_000
+    lifetime = buyer.lifetime(60, request=trader.request().uri)
+    assert lifetime.collect_within_seconds == 36_000

@@ -11,6 +11,19 @@ use crate::client::exchange;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
+/// How near the first cutoff is among the payments that wait for a phone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PushReason {
+    Payment,
+    Reminder,
+    Urgent,
+    LastCall,
+}
+
+/// A phone's wake token, and why it is woken.
+pub type Push = (PushReason, Vec<u8>);
+
 /// An `http://` URL.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -21,8 +34,9 @@ pub struct PushGateway {
 }
 
 impl PushGateway {
-    pub async fn post(&self, tokens: &[Vec<u8>]) -> Result<()> {
-        let body = serde_json::json!({ "tokens": Vec::from_iter(tokens.iter().map(hex::encode)) });
+    pub async fn post(&self, reason: PushReason, tokens: &[Vec<u8>]) -> Result<()> {
+        let tokens = Vec::from_iter(tokens.iter().map(hex::encode));
+        let body = serde_json::json!({ "reason": reason, "tokens": tokens });
         let request = hyper::Request::post(&self.path)
             .header(HOST, &self.address)
             .header(CONTENT_TYPE, "application/json")

@@ -30,7 +30,7 @@ pub use books::{Books, DAY_SECONDS, Day, Flows, Holdings, Money};
 pub use breaches::{Breach, BreachLog, BreachOutcome, Breaches};
 pub use client::{Access, Endpoint};
 pub use diagnosis::{Diagnosis, Fault, Finding, Paid, Service};
-pub use gateway::PushGateway;
+pub use gateway::{Push, PushGateway, PushReason};
 pub use health::Outage;
 pub use latency::{Bound, Latencies};
 pub use metrics::ALERT_RULES;

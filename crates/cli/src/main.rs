@@ -51,6 +51,8 @@ enum Command {
     Groups(groups::Options),
     /// Put a network on your own machines, and start, restart and change it.
     Deploy(operator::deploy::Options),
+    /// Show or change the network's rules for its customers.
+    Policy(operator::policy::Options),
     /// Show how a running network is: leaders, slack, held payments, funds, towers and breaches.
     Status(operator::status::Options),
     /// Show what the relays have earned, spent and lost, and check that against what they hold.
@@ -115,6 +117,7 @@ impl Command {
             Self::Relays(options) => relays::run(&options),
             Self::Groups(options) => groups::run(&options),
             Self::Deploy(options) => operator::deploy::run(&options),
+            Self::Policy(options) => operator::policy::run(&options),
             Self::Status(options) => operator::status::run(&options),
             Self::Books(options) => operator::books::run(&options),
             Self::Payment(options) => operator::payment::run(&options),

@@ -1,4 +1,4 @@
-//! What `relays` and `groups` share: changing a cluster's roster under `up`.
+//! What `relays`, `groups` and `policy` share: changing a cluster's roster under `up`.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -24,6 +24,10 @@ pub struct Cluster {
 }
 
 impl Cluster {
+    pub fn folder(&self) -> &Path {
+        &self.data
+    }
+
     pub fn roster(&self) -> anyhow::Result<Roster> {
         Roster::open(&self.data)
     }

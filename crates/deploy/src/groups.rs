@@ -66,7 +66,7 @@ impl Plan {
     pub fn group_changes(&self) -> Vec<GroupChange> {
         let of_group = |change: &Change| match change {
             Change::Group(change) => Some(*change),
-            Change::Relay(_) | Change::Features { .. } => None,
+            _ => None,
         };
         self.changes.iter().filter_map(of_group).collect()
     }

@@ -229,7 +229,7 @@ impl Plan {
             features: self.feature_rules(),
             rotations: Default::default(),
             treasury: Default::default(),
-            later: Default::default(),
+            later: self.listed_policy(),
             relays: shape.relay_ids().map(relay).collect(),
             towers: shape.tower_ids().map(tower).collect(),
         }

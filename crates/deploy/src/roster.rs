@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 use tallyfern_admin::Network;
 use tallyfern_net::Reservations;
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::directory::{RelayStatus, WITNESSED_GROUP_TOWERS};
+use tallyfern_wire::directory::{Directory, LaterFields, RelayStatus, WITNESSED_GROUP_TOWERS};
 use tallyfern_wire::features::{FeatureRules, Features};
 use tallyfern_wire::groups::{GroupChange, GroupStatus};
+use tallyfern_wire::policy::Policy;
 use tallyfern_wire::{GroupId, RelayId};
 
 use crate::Node;
@@ -31,12 +32,16 @@ pub enum Stage {
     Stopped,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-#[serde(untagged, expecting = "a change to a relay or to a group, or features to turn on")]
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(
+    untagged,
+    expecting = "a change to a relay or to a group, features to turn on, or a policy"
+)]
 pub enum Change {
     Relay(RelayChange),
     Group(GroupChange),
     Features { turn_on: Features },
+    Policy { policy: LaterFields },
 }
 
 impl Change {
@@ -69,7 +74,7 @@ impl Plan {
     pub(crate) fn relay_changes(&self) -> impl DoubleEndedIterator<Item = &RelayChange> {
         self.changes.iter().filter_map(|change| match change {
             Change::Relay(change) => Some(change),
-            Change::Group(_) | Change::Features { .. } => None,
+            _ => None,
         })
     }
 
@@ -79,6 +84,14 @@ impl Plan {
             _ => on,
         });
         FeatureRules { on, required: Vec::new() }
+    }
+
+    pub(crate) fn listed_policy(&self) -> LaterFields {
+        let latest = self.changes.iter().rev().find_map(|change| match change {
+            Change::Policy { policy } => Some(policy.clone()),
+            _ => None,
+        });
+        latest.unwrap_or_default()
     }
 
     pub fn push_step(&mut self, relay: RelayId, to: Stage) {
@@ -159,6 +172,15 @@ impl Roster {
     /// The relay's own money is what is paid to this key.
     pub fn coin_key(&self, relay: RelayId) -> VerifyKey {
         self.plan.shape.relay_seed(relay).coin_key().public()
+    }
+
+    pub fn directory(&self) -> Directory {
+        self.plan.directory()
+    }
+
+    pub fn set_policy(&mut self, policy: &Policy) -> anyhow::Result<()> {
+        self.plan.changes.push(Change::Policy { policy: policy.into() });
+        self.record(&[])
     }
 
     /// How many changes there have been.

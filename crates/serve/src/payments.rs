@@ -28,7 +28,8 @@ pub(crate) struct NewPayment {
     amount: Option<AmountText>,
     /// Up to 140 bytes, which only the payee can read. The default is the request's.
     memo: Option<String>,
-    /// How long the payee has to collect it. It is then refunded. The default is a day.
+    /// How long the payee has to collect it. It is then refunded. The default is a day. The invoice
+    /// can ask for more, which a quote shows.
     #[schema(example = "1h")]
     collect_within: Option<String>,
 }

@@ -13,7 +13,7 @@ use crate::features::Features;
 use crate::name::{Card, KnownName};
 use crate::sale::{Bill, Moment};
 use crate::text::{NoCode, Pasted, find_code};
-use crate::{PhoneId, RelayId, codec};
+use crate::{Height, PhoneId, RelayId, codec};
 
 const PREFIX: &str = "tally";
 const VERSION: u8 = 1;
@@ -37,6 +37,28 @@ struct Extras {
     features: Features,
     card: Option<Card>,
     bill: Option<Bill>,
+    /// It follows the others only if it is there, as invoices of 0.8.0 end before it.
+    #[serde(skip)]
+    blocks_to_collect: Option<Height>,
+}
+
+impl Extras {
+    fn encode(&self) -> Vec<u8> {
+        match self.blocks_to_collect {
+            Some(blocks) => codec::encode(&(self, Some(blocks))),
+            None if *self == Self::default() => Vec::new(),
+            None => codec::encode(self),
+        }
+    }
+
+    fn decode(trailer: &[u8]) -> Result<Self, codec::DecodeError> {
+        if trailer.is_empty() {
+            return Ok(Self::default());
+        }
+        let (extras, rest): (Self, _) = postcard::take_from_bytes(trailer)?;
+        let blocks_to_collect = if rest.is_empty() { None } else { codec::decode_padded(rest)? };
+        Ok(Self { blocks_to_collect, ..extras })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,7 +129,7 @@ impl Invoice {
     }
 
     fn signed(payee: Payee, seed: &Secret, extras: Extras) -> Self {
-        let trailer = if extras == Extras::default() { Vec::new() } else { codec::encode(&extras) };
+        let trailer = extras.encode();
         let signature = seed.identity_key().sign(payee.digest(&trailer));
         Self { payee, signature, trailer, extras: extras.into() }
     }
@@ -122,6 +144,16 @@ impl Invoice {
     #[must_use]
     pub fn with_bill(self, seed: &Secret, bill: Bill) -> Self {
         Self::signed(self.payee, seed, Extras { bill: Some(bill), ..*self.extras })
+    }
+
+    /// Asks every payer for at least this time. `seed` is the payee's.
+    #[must_use]
+    pub fn with_blocks_to_collect(self, seed: &Secret, blocks: Height) -> Self {
+        Self::signed(self.payee, seed, Extras { blocks_to_collect: Some(blocks), ..*self.extras })
+    }
+
+    pub(crate) fn blocks_to_collect(&self) -> Option<Height> {
+        self.extras.blocks_to_collect
     }
 
     /// For a payer's return address. It can be paid, but nobody would take its text.
@@ -187,9 +219,9 @@ impl Invoice {
         if !payee.identity_key.verifies(payee.digest(trailer), &signature) {
             return Err(InvoiceError::Signature);
         }
-        let extras = (!trailer.is_empty()).then(|| codec::decode_padded(trailer)).transpose();
         let cause = "its payee's name or its order is not valid";
-        let extras = extras.or(Err(InvoiceError::Unreadable(cause.into())))?.unwrap_or_default();
+        let extras =
+            Extras::decode(trailer).or(Err(InvoiceError::Unreadable(cause.into())))?.into();
         Ok((Self { payee, signature, trailer: trailer.to_vec(), extras }, pasted))
     }
 }
@@ -232,12 +264,14 @@ pub(crate) mod tests {
     fn a_later_invoice_is_read_and_passed_on_whole_and_cannot_be_stripped() {
         let trailer = codec::encode(&(
             Extras { features: Features::bit(9), ..Extras::default() },
+            Some(99_u32),
             "a further field",
         ));
         let signature = Secret([7; 32]).identity_key().sign(invoice().payee.digest(&trailer));
         let later = Invoice { trailer, signature, ..invoice() };
         let read: Invoice = later.to_string().parse().unwrap();
         assert_eq!((read.payee, read.features()), (invoice().payee, Features::bit(9)));
+        assert_eq!(read.blocks_to_collect(), Some(99));
         assert_eq!(read.to_string(), later.to_string());
         assert_eq!(invoice().features(), Features::NONE);
         let stripped = Invoice { trailer: Vec::new(), ..later };

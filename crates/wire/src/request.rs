@@ -242,6 +242,7 @@ mod tests {
         let order = "x".repeat(128).parse().unwrap();
         let bill = Bill::new(&seed.payment_key(), order, MAX_AMOUNT, Some(end));
         let invoice = invoice().with_card(&seed, Card { name, certificate }).with_bill(&seed, bill);
+        let invoice = invoice.with_blocks_to_collect(&seed, u32::MAX);
         let read: PaymentRequest = invoice.to_string().parse().unwrap();
         assert_eq!((&read.invoice, read.amount()), (&invoice, Some(MAX_AMOUNT)));
         let changed = format!("{invoice}?amount=5").parse::<PaymentRequest>();

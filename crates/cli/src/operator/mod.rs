@@ -4,6 +4,7 @@ pub mod books;
 pub mod dashboard;
 pub mod deploy;
 pub mod payment;
+pub mod policy;
 pub mod status;
 pub mod winding;
 

@@ -9,7 +9,7 @@ use tallyfern_wire::currency::TypedAmount;
 
 use super::options::{Budget, Common, Network, New, Pay, Picture, Request};
 use super::upkeep::wake_token;
-use super::{batch, names, office, orders, refund, serving, stall, statement};
+use super::{batch, collecting, names, office, orders, refund, serving, stall, statement};
 use crate::arguments::amount;
 
 #[derive(Args)]
@@ -116,6 +116,8 @@ pub enum Command {
     Refund(refund::Options),
     /// Show or set the name that payers see.
     Name(names::Options),
+    /// Show or set how long your invoices ask each payer to give you to collect.
+    TimeToCollect(collecting::Options),
     /// Pay each row of a CSV file once. All rows and the total are checked first.
     PayBatch(batch::Options),
     /// Stay online, with an HTTP interface for your programs. The other commands then go through it.
@@ -278,6 +280,7 @@ impl Command {
             | Self::Sync { budget, .. }
             | Self::Purse(super::purse::Purse { budget, keep: Some(_), .. })
             | Self::Till(super::purse::Till { budget, cap: Some(_) })
+            | Self::TimeToCollect(collecting::Options { budget, time: Some(_) })
             | Self::Refund(refund::Options { budget, .. })
             | Self::Deposit { budget, offline: false, .. }
             | Self::Withdraw { budget, .. }

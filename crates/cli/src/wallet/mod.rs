@@ -3,6 +3,7 @@
 mod allowing;
 mod batch;
 mod chain;
+mod collecting;
 mod commands;
 mod custody;
 mod equal;
@@ -130,6 +131,9 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
         }
         Command::Order(options) => orders::show(&store()?, options, printer),
         Command::Name(options) if !options.is_change() => names::show(&store()?.wallet()?, printer),
+        Command::TimeToCollect(collecting::Options { time: None, .. }) => {
+            collecting::show(&store()?.wallet()?, printer)
+        }
         Command::Directory { file } => {
             upkeep::take_directory(open_phone(common).map_err(explain)?, file, printer)
         }
@@ -195,6 +199,9 @@ async fn move_money(mut online: Online<'_>, command: &Command, input: &str) -> a
         Command::Till(purse::Till { cap: Some(cap), .. }) => purse::set_cap(online, cap),
         Command::AllowOrders(options) => allowing::allow(online, options),
         Command::Name(options) => names::change(&mut online.phone, options, printer),
+        &Command::TimeToCollect(collecting::Options { time: Some(wish), .. }) => {
+            collecting::set(&mut online.phone, wish, printer)
+        }
         Command::WakeToken { token, .. } => {
             upkeep::set_wake_token(&mut online.phone, token, printer)
         }

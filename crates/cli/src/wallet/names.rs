@@ -6,8 +6,8 @@ use std::io::{self, IsTerminal};
 use anyhow::ensure;
 use clap::{Args, ValueEnum};
 use serde::Serialize;
-use tallyfern_wallet::phone::{Phone, Store, payee_name};
-use tallyfern_wallet::{Profile, Wallet};
+use tallyfern_wallet::phone::{Phone, Store, asked_time, payee_name};
+use tallyfern_wallet::{Profile, Span, Wallet};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::name::{Card, Certificate, KnownName, Name};
@@ -60,8 +60,20 @@ impl Options {
 #[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Naming {
-    Name { name: Option<KnownName>, certified_until: Option<String>, payments: Payments },
-    Payee { name: Option<KnownName>, order: Option<OrderName> },
+    Name {
+        name: Option<KnownName>,
+        certified_until: Option<String>,
+        payments: Payments,
+    },
+    Payee {
+        name: Option<KnownName>,
+        order: Option<OrderName>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        asked_seconds: Option<u64>,
+    },
+    TimeToCollect {
+        collect_within_seconds: Option<u64>,
+    },
 }
 
 impl fmt::Display for Naming {
@@ -78,19 +90,28 @@ impl fmt::Display for Naming {
                 let is_anonymous = *payments == Payments::Anonymous;
                 f.write_str(if is_anonymous { " Its payments are anonymous." } else { "" })
             }
-            Self::Payee { name, order } => {
+            Self::Payee { name, order, asked_seconds } => {
                 match name {
                     Some(name) => write!(f, "The payee is {name}.")?,
                     None => write!(f, "The payee gives no name.")?,
                 }
+                if let Some(asked) = asked_seconds.map(Span::from_seconds) {
+                    write!(f, " It asks for {asked} to collect.")?;
+                }
                 order.iter().try_for_each(|order| write!(f, " The request is for order {order}."))
+            }
+            Self::TimeToCollect { collect_within_seconds } => {
+                match collect_within_seconds.map(Span::from_seconds) {
+                    Some(asked) => write!(f, "This wallet's invoices ask for {asked} to collect."),
+                    None => write!(f, "Each payer chooses this wallet's time to collect."),
+                }
             }
         }
     }
 }
 
 pub fn show(wallet: &Wallet, printer: &Printer) -> anyhow::Result<()> {
-    let Profile { card, pays_anonymously } = wallet.profile();
+    let Profile { card, pays_anonymously, .. } = wallet.profile();
     let certificate = card.as_ref().and_then(|it| it.certificate);
     printer.line(&Line::Naming(Naming::Name {
         name: payee_name(&wallet.invoice(), wallet.directory()),
@@ -119,12 +140,13 @@ pub fn change(phone: &mut Phone, options: &Options, printer: &Printer) -> anyhow
 pub fn introduce(invoice: &Invoice, directory: &Directory, printer: &Printer) {
     let (name, order) =
         (payee_name(invoice, directory), invoice.bill().map(|it| it.order().clone()));
-    if name.is_some() || order.is_some() {
-        printer.line(&Line::Naming(Naming::Payee { name, order }));
+    let asked_seconds = asked_time(invoice, directory).map(Span::seconds);
+    if name.is_some() || order.is_some() || asked_seconds.is_some() {
+        printer.line(&Line::Naming(Naming::Payee { name, order, asked_seconds }));
     }
 }
 
-/// Lets a person at a terminal read the payee's name first. A program has `--quote` for that.
+/// Lets a person at a terminal read the payee's name and time to collect first. A program has `--quote` for that.
 pub fn confirm(
     request: &PaymentRequest,
     options: &Pay,
@@ -132,12 +154,19 @@ pub fn confirm(
     printer: &Printer,
 ) -> anyhow::Result<()> {
     let has_person = io::stdin().is_terminal() && io::stdout().is_terminal() && !printer.is_json();
-    if options.yes || !has_person || request.invoice.card().is_none() {
+    if options.yes || !has_person {
         return Ok(());
     }
-    let name = payee_name(&request.invoice, &open_store()?.directory()?).expect("it has a card");
+    let directory = open_store()?.directory()?;
+    let name = payee_name(&request.invoice, &directory).map(|it| format!(" to {it}"));
+    let asked = asked_time(&request.invoice, &directory).filter(|_| !options.from_purse);
+    let asked = asked.map(|it| format!(", held for at least {it} unless it is collected"));
+    if name.is_none() && asked.is_none() {
+        return Ok(());
+    }
+    let (name, asked) = (name.unwrap_or_default(), asked.unwrap_or_default());
     let amount = request.amount_to_pay(printer.worth_if_any(&options.amount)?)?;
-    printer.text(&format!("Pay {} to {name}? [y/N]", printer.money(amount)));
+    printer.text(&format!("Pay {}{name}{asked}? [y/N]", printer.money(amount)));
     let answer = io::stdin().lines().next().transpose()?.unwrap_or_default().to_lowercase();
     ensure!(["y", "yes"].contains(&answer.trim()), "nothing was paid");
     Ok(())

@@ -92,6 +92,7 @@ pub fn quote(
     introduce(invoice, wallet.directory(), printer);
     let fee = wallet.fee(amount);
     let (spendable, lifetime) = (wallet.holdings().spendable, life.on(wallet.directory())?);
+    let lifetime = lifetime.for_payee(invoice, wallet.directory());
     printer.line(&Line::quote_from(Some(spendable), amount, fee, Some(lifetime)));
     Ok(())
 }

@@ -137,7 +137,7 @@ pub struct Pay {
     /// Your own number for the payment. An id is paid once, however often it is given.
     #[arg(long)]
     pub id: Option<u64>,
-    /// How long the payee has to collect it, such as 2h or 1d12h. It is then refunded
+    /// How long the payee has to collect it, such as 2h or 1d12h. It is then refunded. An invoice can ask for more
     /// [default: 43,200 blocks, a day at 2 s a block]
     #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
     collect_within: Option<Span>,
@@ -171,7 +171,7 @@ pub struct Pay {
     pub picture: Picture,
     // Off, as a person should read the name first. It saves the question: use it in a script that
     // runs at a terminal. The gain was not measured (journal 2821).
-    /// At a terminal, do not ask before paying a payee that has a name.
+    /// At a terminal, do not ask before paying a payee that has a name or a time to collect.
     #[arg(long)]
     pub yes: bool,
     #[command(flatten)]

@@ -41,6 +41,7 @@ pub async fn pay(
     }
     if !is_repeat && !options.from_purse {
         let fee = online.phone.wallet().fee(amount);
+        let lifetime = lifetime.for_payee(&invoice, online.phone.directory());
         online.printer.line(&Line::quote_from(None, amount, fee, Some(lifetime)));
     }
     let order = Order { id, invoice, amount, memo, expiry: lifetime.expiry() };

@@ -50,7 +50,7 @@ pub struct Ticket {
 pub struct Accept {
     /// What the buyer shows, or - to read it from standard input.
     pub code: String,
-    /// Refuse it unless you have this long to find coverage [default: 10,800 blocks, 6h at 2 s a block]
+    /// Refuse it unless you have this long to find coverage [default: 10,800 blocks, 6h at 2 s a block. For a ticket, also what you ask for beyond a day]
     #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
     collect_within: Option<Span>,
     #[command(flatten)]

@@ -13,7 +13,7 @@ use crate::rig::{PATIENCE, Rehearsal, Shell, eventually};
 
 const TURN_ON: &str = "deploy feature wake --key signing.key";
 
-/// Its URL, and the tokens that it is sent. It fails its first request.
+/// Its URL, and each token that it is sent, with its reason. It fails its first request.
 pub fn push_gateway() -> (String, Receiver<String>) {
     let (socket, (sender, tokens)) = (TcpListener::bind("127.0.0.1:0").unwrap(), channel());
     let url = format!("http://{}/wake", socket.local_addr().unwrap());
@@ -24,7 +24,8 @@ pub fn push_gateway() -> (String, Receiver<String>) {
             let mut body = serde_json::Deserializer::from_reader(request);
             let Ok(body) = Value::deserialize(&mut body) else { continue };
             for token in body["tokens"].as_array().unwrap().iter().filter(|_| count > 0) {
-                sender.send(token.as_str().unwrap().into()).ok();
+                let [token, reason] = [token, &body["reason"]].map(|it| it.as_str().unwrap());
+                sender.send(format!("{token} {reason}")).ok();
             }
             let status = if count == 0 { 503 } else { 200 };
             write!(&stream, "HTTP/1.1 {status} \r\ncontent-length: 0\r\n\r\n").ok();
@@ -66,7 +67,7 @@ pub fn assert_sleeper_is_woken(shell: &Shell, pushes: &Receiver<String>) {
     );
 
     shell.ok(&format!("wallet pay -w p2 {} 70 --wait 90", shell.invoice("sleeper")));
-    while pushes.recv_timeout(PATIENCE).unwrap() != "7a7a" {}
+    while pushes.recv_timeout(PATIENCE).unwrap() != "7a7a payment" {}
 }
 
 fn update_over_http(shell: &Shell, token: &str) -> Value {
@@ -109,4 +110,24 @@ async fn a_wallet_without_a_required_feature_is_warned_then_pays_nothing_and_sti
     shell.ok("wallet leave -w laggard --wait 90");
     assert!(shell.balance("laggard")["on_chain"].as_u64() > Some(998_000));
     assert_eq!(shell.force_closes().await, 0);
+}
+
+/// The last call is 450 blocks before the cutoff.
+#[test]
+fn a_sleeper_is_called_again_before_its_cutoff_and_by_a_new_leader_too() {
+    let (shell, (url, pushes)) = (Rehearsal::plan("--block-ms 200"), push_gateway());
+    set_gateway(&shell, &url);
+    shell.ok(TURN_ON);
+    shell.ok("policy --longest-collect 10m --key signing.key");
+    shell.ok("deploy apply");
+    shell.alice_and_bob();
+    shell.ok("wallet wake-token -w bob zz");
+    shell.fails("wallet time-to-collect -w bob 11m", 1, "to 10m");
+    shell.ok("wallet time-to-collect -w bob 3m");
+    shell.sync_until("bob", |_| true);
+    shell.ok(&format!("wallet pay -w alice {} 70 --collect-within 5s", shell.invoice("bob")));
+    assert_eq!(pushes.recv_timeout(PATIENCE).unwrap(), "7a7a urgent");
+    shell.ok("deploy restart relay-1");
+    while pushes.recv_timeout(2 * PATIENCE).unwrap() != "7a7a last_call" {}
+    shell.sync_until("bob", |it| it["spendable"] == 1_000_070);
 }

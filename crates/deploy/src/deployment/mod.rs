@@ -16,6 +16,7 @@ mod money;
 mod node_config;
 mod outdated;
 mod own_disk;
+mod policy;
 mod preflight;
 mod receipts;
 mod rehearsal;

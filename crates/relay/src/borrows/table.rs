@@ -97,7 +97,7 @@ handler! {
 handler! {
     wake_payee: WakePayeeHandler;
     changes pace, sessions, wakes;
-    reads mail, members;
+    reads chain, mail, members;
 }
 
 handler! {

@@ -1,8 +1,9 @@
 //! Taking wake tokens to the operator's push gateway, at a pace that makes no storm of wakes.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tallyfern_admin::PushGateway;
+use tallyfern_admin::{Push, PushGateway};
 use tokio::sync::{mpsc, watch};
 
 const TOKENS_A_POST: usize = 250;
@@ -12,7 +13,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
 const MAX_QUEUED: usize = 100_000;
 
 pub(super) struct Pusher {
-    queue: mpsc::Sender<Vec<u8>>,
+    queue: mpsc::Sender<Push>,
     failure: watch::Receiver<Option<String>>,
 }
 
@@ -21,25 +22,28 @@ impl Pusher {
         let ((queue, mut queued), (failed, failure)) =
             (mpsc::channel(MAX_QUEUED), watch::channel(None));
         tokio::spawn(async move {
-            let mut tokens = Vec::new();
-            while queued.recv_many(&mut tokens, TOKENS_A_POST).await > 0 {
-                while let Err(error) = gateway.post(&tokens).await {
-                    let cause = format!("{error:#}");
-                    if failed.send_replace(Some(cause.clone())).is_none() {
-                        tracing::warn!(cause, "the push gateway takes no tokens");
+            let mut pushes = Vec::<Push>::new();
+            while queued.recv_many(&mut pushes, TOKENS_A_POST).await > 0 {
+                let mut posts = BTreeMap::<_, Vec<_>>::new();
+                pushes.drain(..).for_each(|(why, token)| posts.entry(why).or_default().push(token));
+                for (reason, tokens) in posts.into_iter().rev() {
+                    while let Err(error) = gateway.post(reason, &tokens).await {
+                        let cause = format!("{error:#}");
+                        if failed.send_replace(Some(cause.clone())).is_none() {
+                            tracing::warn!(cause, "the push gateway takes no tokens");
+                        }
+                        tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
                     }
-                    tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+                    failed.send_replace(None);
                 }
-                failed.send_replace(None);
-                tokens.clear();
                 tokio::time::sleep(PAUSE).await;
             }
         });
         Self { queue, failure }
     }
 
-    pub fn push(&self, tokens: Vec<Vec<u8>>) {
-        tokens.into_iter().for_each(|token| drop(self.queue.try_send(token)));
+    pub fn push(&self, pushes: Vec<Push>) {
+        pushes.into_iter().for_each(|push| drop(self.queue.try_send(push)));
     }
 
     /// Why the last post failed, if it did.

@@ -69,6 +69,7 @@ impl Relay {
             self.parts.decide_payment().recall_unproposed_locks(peer);
         }
         self.parts.wakes.call_payees(self.parts.context.now_ms, &mut self.parts.effects);
+        self.parts.wakes.begin_reminders(self.parts.chain.height(), self.parts.settings.margins());
     }
 
     pub(crate) fn into_sentry(mut self) -> Self {

@@ -65,6 +65,12 @@ impl Calendar {
         self.rows.keys(first_row(heights.start)..first_row(heights.end)).map(face_of)
     }
 
+    /// In order, those behind `after` that expire before `end`.
+    pub fn between(&self, after: Face, end: Height) -> impl Iterator<Item = Face> {
+        let rows = (Bound::Excluded(row_of(after)), Bound::Excluded(first_row(end)));
+        (after.expiry < end).then(|| self.rows.keys(rows).map(face_of)).into_iter().flatten()
+    }
+
     /// It reads every row.
     pub fn has_just(&self, faces: impl IntoIterator<Item = Face>) -> bool {
         self.rows.has_just(faces.into_iter().map(row_of).collect())

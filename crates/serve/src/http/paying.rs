@@ -57,6 +57,7 @@ async fn quote(
     let quote = desk.with_phone(move |_, phone| {
         phone.wallet().check_terms(&order).map_err(Error::from)?;
         let (amount, fee) = (Units(order.amount), Units(phone.wallet().fee(order.amount)));
+        let lifetime = lifetime.for_payee(&order.invoice, phone.directory());
         Ok(Quote {
             payee: hex::encode(order.invoice.payee.payment_key.0),
             payee_name: payee_name(&order.invoice, phone.directory()).map(Into::into),
@@ -122,7 +123,7 @@ struct NewBatch {
     rows: Vec<NewRow>,
     /// If it is given, the rows' amounts must add up to it.
     total: Option<AmountText>,
-    /// How long the payees have to collect. The default is a day.
+    /// How long the payees have to collect. The default is a day. A row's invoice can ask for more.
     #[schema(example = "1h")]
     collect_within: Option<String>,
 }

@@ -5,7 +5,8 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
-use tallyfern_wallet::phone::Qr;
+use tallyfern_wallet::Span;
+use tallyfern_wallet::phone::{Qr, asked_time};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -14,7 +15,7 @@ use super::extract::{Body, Keyed, Limit, Number, Path, Patience, Query, Wait};
 use super::made;
 use crate::desk::Desk;
 use crate::orders::{self, NewOrder, NewRefund, Order, Orders};
-use crate::payments::Payment;
+use crate::payments::{Payment, span};
 use crate::tokens::Right::{Read, Receive, Spend};
 use crate::tokens::Token;
 use crate::values::AmountText;
@@ -22,6 +23,7 @@ use crate::{Key, Office, Refusal};
 
 pub fn routes() -> OpenApiRouter<Desk> {
     (OpenApiRouter::new().routes(routes!(get_invoice)).routes(routes!(list_orders)))
+        .routes(routes!(put_time_to_collect, get_time_to_collect))
         .routes(routes!(put_order, get_order))
         .routes(routes!(get_order_code))
         .routes(routes!(put_refund))
@@ -57,6 +59,52 @@ async fn get_invoice(
     let amount = amount.map(|it| it.worth(desk.outline().currency())).transpose()?;
     let request = desk.outline().request(amount, memo)?;
     Ok(Json(Invoice { invoice: request.invoice.to_string(), request: request.to_string() }))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewTimeToCollect {
+    /// With none, each payer chooses.
+    #[schema(example = "4d")]
+    collect_within: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct TimeToCollect {
+    collect_within_seconds: Option<u64>,
+}
+
+/// Ask every payer for at least this time to collect
+///
+/// It stands in the invoices and requests that are made from now on. It needs `receive`.
+#[utoipa::path(put, path = "/v1/time-to-collect", tag = "selling", request_body = NewTimeToCollect,
+    responses((status = 200, description = "It is set.", body = TimeToCollect), Refusal))]
+async fn put_time_to_collect(
+    State(desk): State<Desk>,
+    Extension(token): Extension<Token>,
+    Body(new): Body<NewTimeToCollect>,
+) -> Result<Json<TimeToCollect>, Refusal> {
+    token.needs_any(&[Receive])?;
+    let (asked, its_desk) = (span(new.collect_within)?, desk.clone());
+    let set = desk.with_phone(move |_, phone| {
+        Ok(phone.set_time_to_collect(asked).map(|()| its_desk.renew_outline(phone))?)
+    });
+    set.await.map(|()| Json(TimeToCollect { collect_within_seconds: asked.map(Span::seconds) }))
+}
+
+/// Get the time to collect that the invoice asks for
+///
+/// It needs `read` or `receive`.
+#[utoipa::path(get, path = "/v1/time-to-collect", tag = "selling",
+    responses((status = 200, description = "As it stands.", body = TimeToCollect), Refusal))]
+async fn get_time_to_collect(
+    State(desk): State<Desk>,
+    Extension(token): Extension<Token>,
+) -> Result<Json<TimeToCollect>, Refusal> {
+    token.needs_any(&[Read, Receive])?;
+    let outline = desk.outline();
+    let asked = asked_time(&outline.invoice()?, outline.directory());
+    Ok(Json(TimeToCollect { collect_within_seconds: asked.map(Span::seconds) }))
 }
 
 async fn order(desk: &Desk, key: Key, wait: Wait) -> Result<Order, Refusal> {

@@ -8,6 +8,7 @@ use tallyfern_wire::directory::{Directory, LaterFields};
 use tallyfern_wire::features::{Features, Requirement};
 use tallyfern_wire::frame::Frames;
 use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::policy::Policy;
 use tallyfern_wire::rotation::Successor;
 
 use crate::{AMOUNT, BALANCE, LONG, closers, hold, shown, visit};
@@ -60,7 +61,8 @@ fn channels_open_and_pay_though_every_hello_and_frame_ends_in_something_unknown(
 fn a_wallet_keeps_a_later_directory_is_warned_and_can_still_collect_and_close() {
     let mut world = World::new(Shape::default());
     let (lacking, from, key) = (Features::bit(20), world.height() + 20, authority(&world));
-    let later = LaterFields(b"of a later release".into());
+    let later =
+        LaterFields(tallyfern_wire::codec::encode(&(Policy::default(), "of a later release")));
     let mut directory = Directory { serial: 1, later, ..(*world.env.directory).clone() };
     directory.features.required.push(Requirement { features: lacking, from });
     assert!(is_taken(&mut world, &directory, &key));

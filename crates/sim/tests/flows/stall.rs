@@ -330,7 +330,7 @@ fn a_restored_buyer_has_his_ticket() {
 fn the_choice_to_pay_anonymously_outlasts_each_restore() {
     let mut world = World::new(Shape::default());
     for pays_anonymously in [true, false, true] {
-        let profile = Profile { card: None, pays_anonymously };
+        let profile = Profile { card: None, pays_anonymously, blocks_to_collect: Some(99_000) };
         world.with_wallet(BUYER, |it| it.set_profile(profile.clone())).unwrap();
         visit(&mut world, BUYER);
         world.restore_from_seed(BUYER);

@@ -1,10 +1,10 @@
 //! What the wallet tells others of itself.
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::Reference;
 use tallyfern_wire::invoice::{Invoice, Payee};
 use tallyfern_wire::name::Card;
 use tallyfern_wire::sale::Details;
+use tallyfern_wire::{Height, Reference, upgrade};
 
 use crate::parts::stored::Stored;
 
@@ -14,6 +14,9 @@ pub struct Profile {
     pub card: Option<Card>,
     /// Its payments carry neither a name nor a return address.
     pub pays_anonymously: bool,
+    /// Its invoices ask each payer for at least so many.
+    #[serde(with = "upgrade::added_since_0_8")]
+    pub blocks_to_collect: Option<Height>,
 }
 
 impl Profile {

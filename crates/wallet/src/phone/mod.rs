@@ -57,7 +57,7 @@ pub use qr::Qr;
 pub use radio::{Outage, ask_chain};
 pub use sales::{
     MAX_REFUNDS, NewOrder, OrderReport, OrderState, Refund, RefundOrder, Sale, SaleDetails,
-    SaleError, payee_name,
+    SaleError, asked_time, payee_name,
 };
 pub use stall::{Cancellation, NoTicket};
 pub use statement::{Period, PeriodError, Statement, StatementLine, Subtotal};

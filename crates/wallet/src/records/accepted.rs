@@ -11,6 +11,10 @@ use tallyfern_wire::{Amount, RelayId, upgrade};
 
 use crate::records::custody::ReadOnly;
 use crate::records::life::Span;
+use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
+
+/// Six hours, unless the payee chooses.
+pub(crate) const USUAL_LEAST_BLOCKS: tallyfern_wire::Height = DEFAULT_EXPIRY_BLOCKS / 4;
 
 /// Each turn that changes the account writes them all.
 pub(crate) const MAX_ACCEPTED: usize = 2000;

@@ -6,6 +6,7 @@ use std::str::FromStr;
 use tallyfern_wire::Height;
 use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, MAX_EXPIRY_BLOCKS};
 use tallyfern_wire::directory::Directory;
+use tallyfern_wire::invoice::Invoice;
 
 use crate::records::outgoing::Expiry;
 
@@ -23,7 +24,7 @@ impl Span {
     }
 
     /// Rounded down.
-    pub(crate) fn of_blocks(blocks: Height, block_ms: u64) -> Self {
+    pub fn of_blocks(blocks: Height, block_ms: u64) -> Self {
         Self(u64::from(blocks).saturating_mul(block_ms) / 1000)
     }
 
@@ -103,6 +104,18 @@ pub struct Lifetime {
 }
 
 impl Lifetime {
+    fn of(blocks: Height, directory: &Directory) -> Self {
+        let [to_collect, to_expiry] = [directory.margins.blocks_to_collect(blocks), blocks]
+            .map(|it| Span::of_blocks(it, directory.block_ms.max(1)));
+        Self { blocks, to_collect, to_expiry }
+    }
+
+    /// What a payment of `invoice` gets, whose payee may ask for more.
+    #[must_use]
+    pub fn for_payee(self, invoice: &Invoice, directory: &Directory) -> Self {
+        Self::of(lengthened(self.blocks, invoice, directory), directory)
+    }
+
     /// For an [`Order`](crate::Order).
     pub fn expiry(self) -> Expiry {
         Expiry::After(self.blocks)
@@ -128,10 +141,7 @@ impl Life {
     pub fn on(self, directory: &Directory) -> Result<Lifetime, LifeError> {
         let (cutoff_blocks, block_ms) =
             (directory.margins.cutoff_blocks(), directory.block_ms.max(1));
-        let blocks = self.blocks(cutoff_blocks, block_ms)?;
-        let [to_collect, to_expiry] =
-            [blocks - cutoff_blocks, blocks].map(|it| Span::of_blocks(it, block_ms));
-        Ok(Lifetime { blocks, to_collect, to_expiry })
+        Ok(Lifetime::of(self.blocks(cutoff_blocks, block_ms)?, directory))
     }
 
     fn blocks(self, cutoff_blocks: Height, block_ms: u64) -> Result<Height, LifeError> {
@@ -152,6 +162,21 @@ impl Life {
             }
         }
     }
+}
+
+/// `life` counts to the expiry. The payee bears the loss if it is too short, so the longer wish holds.
+pub(crate) fn lengthened(life: Height, invoice: &Invoice, directory: &Directory) -> Height {
+    let asked = directory.blocks_asked_by(invoice);
+    asked.map_or(life, |it| life.max(it + directory.margins.cutoff_blocks()))
+}
+
+/// The blocks that a payee's invoices name, if it wants `span` to collect in.
+pub(crate) fn blocks_to_ask(span: Span, directory: &Directory) -> Result<Height, LifeError> {
+    let [least, most] = [LEAST_BLOCKS_TO_COLLECT, directory.longest_collect()]
+        .map(|it| Span::of_blocks(it, directory.block_ms));
+    let lifetime = Life::CollectWithin(span).on(directory).ok().filter(|_| span <= most);
+    let lifetime = lifetime.ok_or(LifeError::Span { least, most })?;
+    Ok(directory.margins.blocks_to_collect(lifetime.blocks))
 }
 
 #[cfg(test)]

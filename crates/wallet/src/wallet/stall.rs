@@ -1,10 +1,11 @@
 //! The calls for a sale with little coverage: cancelling, tickets and accepting.
 
 use tallyfern_wire::PaymentHash;
+use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::payment::ticket::PaymentTicket;
 use tallyfern_wire::sale::OrderName;
 
-use crate::records::accepted::{AcceptError, Accepted};
+use crate::records::accepted::{AcceptError, Accepted, USUAL_LEAST_BLOCKS};
 use crate::records::clocks::Boot;
 use crate::records::custody::ReadOnly;
 use crate::records::handling::Wishes;
@@ -53,8 +54,8 @@ impl Wallet {
     }
 
     /// Takes a payment on its ticket, with or without coverage. `least` is the time that must be left
-    /// to collect it, by default 10,800 blocks. `is_received` is as for [`Self::poll`], and `towards`
-    /// as for [`Self::sort_order_payments`].
+    /// to collect it, by default 10,800 blocks and what this wallet asks for beyond a day. `is_received`
+    /// is as for [`Self::poll`], and `towards` as for [`Self::sort_order_payments`].
     pub fn accept<E: From<AcceptError>>(
         &mut self,
         now_ms: u64,
@@ -64,7 +65,15 @@ impl Wallet {
         towards: impl FnMut(&OrderName) -> Result<Vec<Incoming>, E>,
     ) -> Result<Accepted, E> {
         self.parts.context.set_time(now_ms);
+        let least = least.or_else(|| self.least_for_tickets());
         self.parts.accept_proof().accept_ticket(ticket, least, is_received, towards)
+    }
+
+    /// A payee that asks for over a day allows a ticket to be as old as any other payee does.
+    fn least_for_tickets(&self) -> Option<Span> {
+        let asked = self.profile().blocks_to_collect?.min(self.directory().longest_collect());
+        let blocks = USUAL_LEAST_BLOCKS + asked.checked_sub(DEFAULT_EXPIRY_BLOCKS)?;
+        Some(Span::of_blocks(blocks, self.directory().block_ms))
     }
 
     /// Those that have yet to arrive, the most urgent first.

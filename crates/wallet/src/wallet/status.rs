@@ -313,10 +313,9 @@ impl Wallet {
         let past = last.filter(|relay| is_moving && self.parts.relays.past_relays.contains(relay));
         let (relay, seed) = (past.unwrap_or(self.parts.relays.relay), &self.parts.settings.seed);
         let bare = Invoice::new(&self.parts.directory, relay, seed);
-        match self.profile().card.clone() {
-            Some(card) => bare.with_card(seed, card),
-            None => bare,
-        }
+        let Profile { card, blocks_to_collect, .. } = self.profile();
+        let named = card.iter().cloned().fold(bare, |it, card| it.with_card(seed, card));
+        blocks_to_collect.iter().fold(named, |it, &blocks| it.with_blocks_to_collect(seed, blocks))
     }
 
     pub fn profile(&self) -> &Profile {

@@ -11,6 +11,7 @@ mod orders;
 mod repeats;
 mod rig;
 mod second_thoughts;
+mod sleepers;
 mod statements;
 mod tickets;
 mod tokens;

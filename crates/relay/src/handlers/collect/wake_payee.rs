@@ -7,6 +7,7 @@ use tallyfern_wire::features::Features;
 use tallyfern_wire::phone::{MAX_WAKE_TOKEN_BYTES, ToPhone};
 
 use crate::borrows::WakePayeeHandler;
+use crate::parts::wakes::reason_for;
 
 impl WakePayeeHandler<'_> {
     pub fn on_token(&mut self, connection: ConnectionId, token: Vec<u8>) -> Result<(), Violation> {
@@ -33,6 +34,10 @@ impl WakePayeeHandler<'_> {
 
     pub fn push_due(&mut self) {
         let (now_ms, in_use) = (self.context.now_ms, self.settings.features_in_use());
+        let (tip, margins) = (self.chain.height(), self.settings.margins());
+        if in_use.contains(Features::WAKE) {
+            self.wakes.take_reminders(self.mail, (tip, margins), now_ms, self.effects);
+        }
         for payee in self.effects.take_payees() {
             self.mail.first_expiry(&payee).inspect(|&expiry| self.pace.on_letter(payee, expiry));
             // A restored wallet has no token yet, and the one that is kept is the lost phone's.
@@ -40,7 +45,7 @@ impl WakePayeeHandler<'_> {
                 self.wakes.on_letter(payee, now_ms);
             }
         }
-        let still_waits = |payee| self.mail.of(payee).any(|it| it.is_waiting());
-        self.wakes.push_due(now_ms, self.effects, still_waits);
+        let reason = |payee| Some(reason_for(self.mail.first_waiting_expiry(payee)?, tip, margins));
+        self.wakes.push_due(now_ms, self.effects, reason);
     }
 }

@@ -72,6 +72,10 @@ impl MailIndex {
         &self.by_payee
     }
 
+    pub fn by_expiry(&self) -> &Calendar {
+        &self.by_expiry
+    }
+
     pub fn by_origin(&self) -> impl Iterator<Item = Tally> {
         self.by_origin.iter().map(|(_, sum)| sum)
     }

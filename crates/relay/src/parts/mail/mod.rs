@@ -16,6 +16,7 @@ use tallyfern_replica::StateView;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::limits::{MAX_AMOUNT, MAX_MAILBOX};
+use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RelayId, Tag};
 
@@ -128,6 +129,17 @@ impl Mailboxes {
     pub fn of(&self, payee: PhoneId) -> impl Iterator<Item = &Mail> + Clone {
         let all = self.index.by_payee().of(&payee).filter_map(|(_, key, _)| self.table.get(key));
         all.filter(|it| !self.is_rival(it))
+    }
+
+    /// As [`crate::store::Calendar::between`]. Each face has its letter's key for a hash.
+    pub fn expiring(&self, after: Face, end: Height) -> impl Iterator<Item = (Face, &Mail)> {
+        let faces = self.index.by_expiry().between(after, end);
+        faces.filter_map(|face| Some((face, self.table.get(&LetterKey(face.hash))?)))
+    }
+
+    /// Among the letters that the payee has yet to reveal, and could.
+    pub fn first_waiting_expiry(&self, payee: PhoneId) -> Option<Height> {
+        self.of(payee).find(|it| it.is_waiting()).map(|it| it.letter.face.expiry)
     }
 
     pub fn first_expiry(&self, payee: &PhoneId) -> Option<Height> {
@@ -321,8 +333,6 @@ mod tests {
     use tallyfern_wire::codec;
 
     use tallyfern_wire::crypto::digest;
-
-    use tallyfern_wire::payment::Face;
 
     use super::*;
     use crate::fixtures::secret;

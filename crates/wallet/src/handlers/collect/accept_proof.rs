@@ -5,7 +5,6 @@ mod reckoning;
 
 use std::collections::BTreeSet;
 
-use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::payment::ticket::{PaymentTicket, ProvedTicket};
 use tallyfern_wire::payment::{Face, Note};
 use tallyfern_wire::sale::OrderName;
@@ -14,14 +13,11 @@ use tallyfern_wire::{Height, PaymentHash};
 use self::reckoning::Estimate;
 use crate::borrows::AcceptProofHandler;
 use crate::parts::payer::early::LastHeight;
-use crate::records::accepted::{AcceptError, Accepted};
+use crate::records::accepted::{AcceptError, Accepted, USUAL_LEAST_BLOCKS};
 use crate::records::coins::Wish;
 use crate::records::incoming::{Incoming, IncomingStage};
 use crate::records::life::Span;
 use crate::records::repeats::{is_paid, kept_key, paid_key};
-
-/// Six hours, unless the payee chooses.
-const USUAL_LEAST_BLOCKS: Height = DEFAULT_EXPIRY_BLOCKS / 4;
 
 impl AcceptProofHandler<'_> {
     /// `least` is the time that must be left to collect. `is_stored` is as for `Wallet::poll`.

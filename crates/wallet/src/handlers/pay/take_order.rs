@@ -13,8 +13,9 @@ use tallyfern_wire::payment::{Face, PaymentSecret};
 use crate::borrows::TakeOrderHandler;
 use crate::parts::payer::Terms;
 use crate::records::coins::{OwnCoin, Wish};
+use crate::records::life::lengthened;
 use crate::records::orders::{FundsError, MAX_COINS, Order, PayError};
-use crate::records::outgoing::Sealing;
+use crate::records::outgoing::{Expiry, Sealing};
 use crate::records::purchase::Purchase;
 
 impl TakeOrderHandler<'_> {
@@ -78,7 +79,13 @@ impl TakeOrderHandler<'_> {
         let seal = |order: &Order| {
             let ephemeral = self.effects.draw();
             let secret = PaymentSecret::for_payer(&DhKey::new(ephemeral), &order.invoice.payee)?;
-            Some(Sealing { expiry: order.expiry, ephemeral, secret })
+            let expiry = match order.expiry {
+                Expiry::After(life) => {
+                    Expiry::After(lengthened(life, &order.invoice, &self.directory))
+                }
+                fixed => fixed,
+            };
+            Some(Sealing { expiry, ephemeral, secret })
         };
         let sealings: Option<Vec<_>> = orders.iter().map(seal).collect();
         let sealings = sealings.ok_or(PayError::Keys)?;

@@ -12,7 +12,7 @@ use tallyfern_wire::sale::{Bill, Moment, OrderName};
 use tallyfern_wire::{Amount, Reference};
 
 pub use details::SaleDetails;
-pub use naming::payee_name;
+pub use naming::{asked_time, payee_name};
 pub use refunds::{MAX_REFUNDS, Refund, RefundOrder};
 pub use report::{OrderReport, OrderState};
 
@@ -26,6 +26,8 @@ use crate::{AskedId, Wallet};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SaleError {
+    #[error(transparent)]
+    Life(#[from] crate::LifeError),
     #[error("{0} already names an order with another amount, memo or expiry")]
     NameTaken(OrderName),
     #[error("nothing more was paid: this wallet has paid order {order} already, as payment {id}")]

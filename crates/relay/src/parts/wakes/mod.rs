@@ -1,13 +1,20 @@
 //! Calling payees: phones' wake tokens, when each is next given to the push gateway, and whom the
 //! next leader must call.
 
+mod reminders;
+
 use std::collections::{BTreeMap, BTreeSet};
 
+use tallyfern_admin::PushReason;
 use tallyfern_net::TakeoverToken;
 use tallyfern_replica::StateView;
-use tallyfern_wire::PhoneId;
+use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::{Height, PhoneId};
 
+use self::reminders::Reminders;
+pub(crate) use self::reminders::reason_for;
 use crate::effects::{Effects, Timer};
+use crate::parts::mail::Mailboxes;
 use crate::store::{LoadError, PagedTable, Prefix, Roster, stored};
 
 /// A phone that is online has collected by then, and needs no push.
@@ -27,6 +34,7 @@ pub(crate) struct Wakes {
     to_push: Roster<PhoneId>,
     /// Of the sessions whose phones have mail. Idle phones hear of a takeover only slowly.
     to_summon: Roster<TakeoverToken>,
+    reminders: Option<Reminders>,
 }
 
 stored!(Wakes: tokens, to_push, to_summon);
@@ -39,6 +47,7 @@ impl Wakes {
             has_news: BTreeMap::new(),
             to_push: Roster::load(state, Prefix::PayeesToPush)?,
             to_summon: Roster::load(state, Prefix::PayeesToSummon)?,
+            reminders: None,
         })
     }
 
@@ -50,6 +59,26 @@ impl Wakes {
         }
         for payee in Vec::from_iter(self.to_push.iter()) {
             self.on_letter(payee, now_ms);
+        }
+    }
+
+    /// For a new leader. `tip` is the last that its records have.
+    pub fn begin_reminders(&mut self, tip: Height, margins: Margins) {
+        self.reminders = Some(Reminders::new(tip, margins));
+    }
+
+    /// Notes a bounded share of the payees that are due for a reminder, as if they had new letters.
+    pub fn take_reminders(
+        &mut self,
+        mail: &Mailboxes,
+        (tip, margins): (Height, Margins),
+        now_ms: u64,
+        effects: &mut Effects,
+    ) {
+        let Some(reminders) = self.reminders.as_mut().filter(|it| it.has_more(tip)) else { return };
+        reminders.take_due(mail, tip, margins).into_iter().for_each(|it| effects.note_payee(it));
+        if reminders.has_more(tip) {
+            effects.is_due(now_ms + 1, Timer::Pushes);
         }
     }
 
@@ -73,22 +102,22 @@ impl Wakes {
         }
     }
 
-    /// Pushes for the phones that are due, if a letter `still_waits` for them.
+    /// Pushes for the phones that are due, if there is a `reason`: a letter still waits for them.
     pub fn push_due(
         &mut self,
         now_ms: u64,
         effects: &mut Effects,
-        still_waits: impl Fn(PhoneId) -> bool,
+        reason: impl Fn(PhoneId) -> Option<PushReason>,
     ) {
         for _ in 0..MAX_LOOKS_A_TURN {
             let due = self.looks.first().filter(|(at_ms, _)| effects.is_due(*at_ms, Timer::Pushes));
             let Some(&(_, phone)) = due else { return };
             self.looks.pop_first();
             if self.has_news.remove(&phone) == Some(true)
-                && still_waits(phone)
+                && let Some(reason) = reason(phone)
                 && let Some(token) = self.tokens.peek(&phone, Vec::clone)
             {
-                effects.push(token);
+                effects.push((reason, token));
                 self.has_news.insert(phone, false);
                 self.looks.insert((now_ms + PAUSE_MS, phone));
             } else {
@@ -115,9 +144,11 @@ mod tests {
                 (1..4).for_each(|number| parts.wakes.on_letter(phone(number), now_ms));
             }
             parts.set_time(now_ms);
-            parts.wakes.push_due(now_ms, &mut parts.effects, |it| it != phone(2));
+            parts.wakes.push_due(now_ms, &mut parts.effects, |it| {
+                (it != phone(2)).then_some(super::PushReason::Payment)
+            });
             let turn = parts.effects.end_turn(Default::default(), false);
-            pushes.extend(turn.pushes.iter().map(|token| (second, token[0])));
+            pushes.extend(turn.pushes.iter().map(|(_, token)| (second, token[0])));
         }
         assert_eq!(pushes, [(2, 1), (62, 1), (302, 1)]);
     }

@@ -1,0 +1,73 @@
+//! `policy`: the operator's rules for its customers, in a deployment or under `up`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::Args;
+use tallyfern_deploy::deployment::Deployment;
+use tallyfern_wallet::{Life, Span};
+use tallyfern_wire::directory::Directory;
+use tallyfern_wire::policy::Policy;
+
+use crate::roster::Cluster;
+use crate::terminal::say;
+
+#[derive(Args)]
+#[command(after_help = "Examples:
+  tallyfern policy
+  tallyfern policy --longest-collect 14d --key ~/signing.key
+
+Wallets follow a change from their next sync on.")]
+pub struct Options {
+    /// The longest time to collect that an invoice can ask for, such as 7d.
+    #[arg(long, value_name = "TIME")]
+    longest_collect: Option<Span>,
+    /// For a deployment: the file of the key that signs the directory.
+    #[arg(long, value_name = "FILE", env = "TALLYFERN_SIGNING_KEY")]
+    key: Option<PathBuf>,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+impl Options {
+    /// `None` if it stays as it is.
+    fn changed(&self, directory: &Directory) -> anyhow::Result<Option<Policy>> {
+        let mut policy = directory.policy();
+        if let Some(span) = self.longest_collect {
+            let life = Life::CollectWithin(span).on(directory)?.blocks();
+            policy.longest_collect = directory.margins.blocks_to_collect(life);
+        }
+        Ok(Some(policy).filter(|it| *it != directory.policy()))
+    }
+
+    fn in_deployment(&self) -> anyhow::Result<Directory> {
+        let mut deployment = Deployment::open(self.cluster.folder())?;
+        if let Some(policy) = self.changed(&deployment.directory())? {
+            let key = self.key.as_deref().context("a change to a deployment needs --key")?;
+            deployment.set_policy(&policy, &deployment.signing_key(key)?)?;
+            say("`tallyfern deploy apply` takes the change to the hosts.")?;
+        }
+        Ok(deployment.directory())
+    }
+
+    fn under_up(&self) -> anyhow::Result<Directory> {
+        let mut roster = self.cluster.roster()?;
+        let Some(policy) = self.changed(&roster.directory())? else {
+            return roster.publish().map(|()| roster.directory());
+        };
+        roster.set_policy(&policy)?;
+        let directory = roster.directory();
+        self.cluster.apply(roster).map(|()| directory)
+    }
+}
+
+pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
+    let directory = match Deployment::exists(options.cluster.folder()) {
+        true => options.in_deployment()?,
+        false => options.under_up()?,
+    };
+    let longest = Span::of_blocks(directory.longest_collect(), directory.block_ms);
+    say(format_args!("An invoice can ask for up to {longest} to collect."))?;
+    Ok(ExitCode::SUCCESS)
+}
