@@ -159,8 +159,7 @@ async fn stay_up(options: &Options, new_shape: Shape) -> anyhow::Result<Infallib
         dir.display()
     );
     let existed = Cluster::exists(dir);
-    let mut cluster =
-        if existed { local::open(dir)? } else { local::create(dir, new_shape).await? };
+    let cluster = if existed { local::open(dir)? } else { local::create(dir, new_shape).await? };
     options.wishes.check_against(&cluster, dir)?;
     if cluster.folder().has_early_chain() && !options.upgrade.move_cutoffs {
         let advice = "Run the old release until `status` shows none held";
