@@ -129,11 +129,14 @@ pub async fn keep_dialling(switchboard: Switchboard, link: LinkId, dial: Dial) {
             () = with_tokens_left(&connection.switchboard, &connection.outbox, Box::new(dial.clone()), place, carried) => {}
             () = reroute => {}
         }
+        // Its successor holds the dial until it can answer.
+        let is_taken_over =
+            matches!(connection.outbox.try_ending(), Some(Ending::Fail(CloseCause::TakenOver)));
         drop(connection);
         if let Some(stopwatch) = &stopwatch {
             better = trials.after_link((way, stopwatch), better).await;
         }
-        if better.is_none() {
+        if better.is_none() && !is_taken_over {
             sleep(MIN_REDIAL_PAUSE).await;
         }
     }

@@ -22,7 +22,7 @@ use tokio::task::yield_now;
 
 /// Tasks wait for a stuck logic as long as these two together, at most.
 const STUCK_AFTER: Duration = Duration::from_millis(75);
-const LOOK_EVERY: Duration = Duration::from_millis(150);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// The logic's share of a core at which the stand-in comes, and at which it leaves. Sockets cost about
 /// as much again.
 const BUSY_SHARES: (f32, f32) = (0.3, 0.2);

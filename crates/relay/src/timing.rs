@@ -39,8 +39,12 @@ pub(crate) const COME_BACK_MS: (u16, u16) = (5000, 15_000);
 pub(crate) const REDIAL_MS: u64 = 20_000;
 /// Commits that take this long leave little of the 600 ms that a phone allows for a pong.
 pub(crate) const BUSY_COMMIT_MS: u64 = 400;
-/// A claim that has waited this long is next, or a stream of older letters would keep a merchant's
-/// fresh ones waiting for ever (promise 3).
+/// A hello with no business stands in line as if it had come this much later.
+pub(crate) const IDLE_BEHIND_MS: u64 = 4000;
+/// For this long after its greeting, what a phone starts belongs to its wake, and waits no second time.
+pub(crate) const WAKE_MS: u64 = 5000;
+/// A claim that has waited this long is next, or a stream of nearer deadlines would keep it waiting
+/// for ever (promise 3).
 pub(crate) const LINE_OVERDUE_MS: u64 = 8000;
 /// A start counts twice as much for each such time of overload, and half for each without. Otherwise
 /// one quiet turn would start more than a relay that is short of CPU can finish in seconds.
@@ -103,6 +107,8 @@ pub(crate) const TIP_READ_MS: u64 = 2000;
 pub(crate) const LONGEST_TIP_READ_MS: u64 = 20_000;
 /// The tip is read about each second. Past this, the relay's height may be old.
 pub(crate) const TIP_FRESH_MS: u64 = 4000;
+/// A new leader keeps a lock for so many blocks, in which its payee dials again.
+pub(crate) const KEPT_LOCK_BLOCKS: Height = 3;
 /// The rush after a takeover is over once this many blocks have come.
 pub(crate) const STEADY_BLOCKS: Height = 30;
 /// For this many blocks the relay sends no rival of a transaction that was final.
@@ -113,6 +119,11 @@ pub(crate) const RESTRAINT_BLOCKS: Height = 2 * SETTLE_BLOCKS;
 /// A tower with no link for this long is down. A new leader has its links by then, and sending all
 /// its phones to the towers directly would swamp them.
 pub(crate) const TOWER_DOWN_MS: u64 = 1000;
+/// A tower that is silent for this long after a mate's answer is passed over, where another group can
+/// take the claim. A wrong guess costs that claim one upload more.
+pub(crate) const TOWER_LAG_MS: u64 = 240;
+/// It is then tried again, as it may be asked nothing meanwhile. A dead tower's link has ended by then.
+pub(crate) const TOWER_LAG_KEPT_MS: u64 = 10_000;
 /// A phone renews its channel when it finds its records gone. One that is in use does so by then.
 pub(crate) const LOST_RECORDS_BLOCKS: Height = MAX_EXPIRY_BLOCKS;
 /// How long a phone's request waits for its towers' answers.

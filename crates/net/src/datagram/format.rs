@@ -38,6 +38,8 @@ pub enum Notice {
     Busy = 16,
     /// The hello waits for its handshake behind many others.
     Heard = 17,
+    /// As `Renew`, from a server. Many phones wait for its link, so it hears of a takeover first.
+    Server = 24,
 }
 
 /// Only `message` is authenticated. The rest only times and directs the answer.
@@ -155,9 +157,9 @@ impl<'a> Datagram<'a> {
                 (Some((mark, message_2)), rest)
             }
             _ => {
-                use Notice::{Busy, Enlist, Gone, Heard, Receipt, Renew, TakenOver};
+                use Notice::{Busy, Enlist, Gone, Heard, Receipt, Renew, Server, TakenOver};
                 let mut notices =
-                    [Enlist, Renew, Receipt, TakenOver, Gone, Busy, Heard].into_iter();
+                    [Enlist, Renew, Receipt, TakenOver, Gone, Busy, Heard, Server].into_iter();
                 let notice = notices.find(|&notice| notice as u8 == kind)?;
                 return rest.is_empty().then_some(Self::Notice(notice, id));
             }

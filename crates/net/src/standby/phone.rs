@@ -50,6 +50,7 @@ async fn keep_token_at(
     let servers = Box::pin(names::resolve(&address)).await.ok()?;
     let mut inbox = board.post().inbox(token)?;
     let (mut pause, mut has_receipt, mut turn) = (ENLIST_AFTER, false, 0);
+    let is_server = outbox.limits.keep_alive.is_some();
     // Its hello has just said so.
     let mut busy_again_at = Instant::now() + BUSY_EVERY - ENLIST_AFTER;
     loop {
@@ -57,18 +58,22 @@ async fn keep_token_at(
         let socket = Box::pin(board.post().socket_for(board, server)).await.ok();
         let send =
             |notice: Notice| socket.as_ref().map(|it| it.send(&notice.datagram(token), server));
-        send(if has_receipt { Notice::Renew } else { Notice::Enlist });
+        let renewal = if is_server { Notice::Server } else { Notice::Renew };
+        send(if has_receipt { renewal } else { Notice::Enlist });
         let sent = Instant::now();
         loop {
             tokio::select! {
                 arrival = inbox.next() => match arrival.datagram() {
-                    Datagram::Notice(Notice::Receipt, _) => (has_receipt, pause) = (true, RENEW_EVERY),
+                    Datagram::Notice(Notice::Receipt, _) if !has_receipt => {
+                        (has_receipt, pause) = (true, RENEW_EVERY);
+                        is_server.then(|| send(renewal));
+                    }
                     Datagram::Notice(Notice::TakenOver, _) => {
                         outbox.end(Ending::Fail(CloseCause::TakenOver));
                     }
                     _ => {}
                 },
-                () = business_after(outbox, busy_again_at) => {
+                () = business_after(outbox, busy_again_at), if !is_server => {
                     busy_again_at = Instant::now() + BUSY_EVERY;
                     send(Notice::Busy);
                 }

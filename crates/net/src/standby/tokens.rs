@@ -48,6 +48,8 @@ pub enum Sign {
     Idle,
     /// Idle, and it gets a receipt.
     Enlist,
+    /// It counts as busy for as long as it is kept.
+    Server,
 }
 
 /// A carrier puts thousands of phones behind one address, so no sender has a limit of its own. Once
@@ -82,8 +84,11 @@ impl Tokens {
             return false;
         }
         let until = now + if sign == Sign::Hello { KEEP_HELLOS_FOR } else { KEEP_FOR };
-        let is_idle = matches!(sign, Sign::Idle | Sign::Enlist);
-        let busy_at = if is_idle { known.flatten() } else { Some(now) };
+        let busy_at = match sign {
+            Sign::Idle | Sign::Enlist => known.flatten(),
+            Sign::Hello | Sign::Busy => Some(now),
+            Sign::Server => Some(until),
+        };
         let is_receipted = sign == Sign::Enlist && known.is_none();
         self.all.insert((sender, id), Token { phone, until, busy_at, is_receipted });
         true
@@ -184,6 +189,15 @@ mod tests {
             assert_eq!(line.len(), MAX_TOKENS);
             assert_eq!(line[..3 * TURN_TOKENS].iter().filter(|it| it.1 == carrier).count(), 1000);
         }
+    }
+
+    #[test]
+    fn a_server_hears_before_phones_that_were_busy_later() {
+        let (mut tokens, from, now) = (Tokens::default(), at("192.0.2.1:1"), Instant::now());
+        tokens.keep(id(1), from, Sign::Server, now);
+        tokens.keep(id(0), from, Sign::Hello, now + RENEW_EVERY);
+        let line = tokens.into_line(now + RENEW_EVERY);
+        assert_eq!((line.tokens[0].0, line.busy), (id(1), 2));
     }
 
     #[test]

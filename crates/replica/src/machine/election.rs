@@ -5,7 +5,8 @@ use std::time::Duration;
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
-use super::{Machine, raft_id};
+use super::message::Body;
+use super::{Frame, Machine, raft_id};
 
 /// How often `Machine::tick` is called.
 pub const TICK: Duration = Duration::from_millis(50);
@@ -67,6 +68,19 @@ impl Machine {
                     raft.election_elapsed = timeout_ticks(self.index);
                 }
                 raft.tick();
+            }
+        }
+    }
+
+    /// So a follower can miss its leader after a few ticks. Heartbeats that often would cost an answer
+    /// each, and the spare follower an fsync.
+    pub(super) fn add_pulses(&mut self, frames: &mut Vec<Frame>) {
+        let raft = &self.node.raft;
+        if std::mem::take(&mut self.pulse_due) && raft.state == StateRole::Leader {
+            for peer in self.others() {
+                if frames.iter().all(|(to, _)| *to != peer) {
+                    frames.push(self.frame(peer, Body::Pulse(raft.term)));
+                }
             }
         }
     }

@@ -4,10 +4,10 @@
 //! new connection. A machine that is short of time is late before it is very late, so a leader that
 //! has been punctual is given up soon, and one that has not gets the full time.
 
-use super::election::{ELECTION_TICKS, HEARTBEAT_TICKS};
+use super::election::ELECTION_TICKS;
 
-/// Ticks are not in step, so a punctual heartbeat can seem one late.
-const PUNCTUAL_TICKS: usize = HEARTBEAT_TICKS + 1;
+/// A leader is heard at each tick. Twice this outlasts the time for which an fsync can stop its ticks.
+const PUNCTUAL_TICKS: usize = 3;
 const REMEMBERED_TICKS: usize = 1200;
 /// A leader that is heard again after longer than this had failed, and was not just late.
 const LATE_TICKS: usize = 2 * ELECTION_TICKS;

@@ -23,7 +23,7 @@ fn forget_lateness(cluster: &mut Cluster) {
 }
 
 #[test]
-fn a_punctual_leader_is_replaced_within_half_a_second_whichever_it_is() {
+fn a_punctual_leader_is_replaced_within_400_ms_whichever_it_is() {
     for seed in 0..30 {
         let (mut cluster, _) = serving(seed);
         // The ticks of the three fall out of step.
@@ -32,7 +32,7 @@ fn a_punctual_leader_is_replaced_within_half_a_second_whichever_it_is() {
         for _ in 0..3 {
             forget_lateness(&mut cluster);
             cluster.run_for(seed * 11);
-            assert!(is_replaced_within(&mut cluster, 500), "seed {seed}");
+            assert!(is_replaced_within(&mut cluster, 400), "seed {seed}");
             cluster.run_for(2000);
             cluster.cut = Default::default();
         }

@@ -25,6 +25,7 @@ mod liquidity;
 mod lives;
 mod losses;
 mod lossy_links;
+mod lost_sites;
 mod mid_claim;
 mod no_refuge;
 mod notes;

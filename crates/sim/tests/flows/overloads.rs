@@ -14,6 +14,8 @@ use tallyfern_wire::{ConnectionId, Height, codec};
 
 use crate::{LONG, closers, hold, shown};
 
+const DAY: Expiry = Expiry::After(43_200);
+
 fn is_greeting(frame: &[u8]) -> bool {
     !matches!(codec::decode(frame), Ok(ToPhone::Busy(_) | ToPhone::ComeBack(_)))
 }
@@ -73,6 +75,23 @@ fn hellos_wait_and_the_most_urgent_is_answered_first() {
 #[test]
 fn the_payee_that_has_waited_longest_is_first_once_it_is_overdue() {
     assert_eq!(answers_after_overload(8000), [2, 3, 1]);
+}
+
+#[test]
+fn a_payer_goes_before_payees_that_came_after_it() {
+    let mut world = World::new(Shape { relays: 1, phones: 41, ..Shape::default() });
+    (1..=40).for_each(|payee| _ = hold(&mut world, 0, payee, DAY));
+    world.wake(0);
+    world.run_for(1000);
+    world.env.weather.overloads = 1.0;
+    world.pay(0, 0, 1, DAY).unwrap();
+    world.run_for(3000);
+    (1..=40).for_each(|payee| world.wake(payee));
+    world.run_for(1000);
+    world.env.weather.overloads = 0.0;
+    assert!(world.run_until(10_000, |it| shown!(it, 0, Saved) == 41));
+    let paid = (1..=40).filter(|&payee| shown!(world, payee, Pending) > 0).count();
+    assert_eq!(paid, 0, "payees that have passed it");
 }
 
 /// Counts phone 1's hellos to a relay's leader and its pings, from now on.

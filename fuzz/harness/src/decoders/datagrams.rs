@@ -17,9 +17,10 @@ const HELLO: Hello =
 const STEPS: u32 = 40;
 
 pub fn datagram(dice: &mut Dice) -> Option<()> {
-    use Notice::{Enlist, Gone, Receipt, Renew, TakenOver};
+    use Notice::{Enlist, Gone, Receipt, Renew, Server, TakenOver};
     let sealed = Sealed { id: [1; 8], welcome: None, number: 2, message: &[3; 30] };
-    let notice = Datagram::Notice(dice.of([Enlist, Renew, Receipt, TakenOver, Gone]), [1; 8]);
+    let notice =
+        Datagram::Notice(dice.of([Enlist, Renew, Receipt, TakenOver, Gone, Server]), [1; 8]);
     let welcome = Datagram::Sealed(Sealed { welcome: Some((1, &[4; 48])), ..sealed });
     let valid = dice.of([notice, Datagram::Hello(HELLO), Datagram::Sealed(sealed), welcome]);
     let bytes = spoiled(valid.to_bytes(), dice);

@@ -1,29 +1,39 @@
-//! The order in which work starts: nearest deadline first, but nothing with a deadline waits for ever.
+//! The order in which work starts: near deadlines first, and then all business in order of arrival.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_wire::{ConnectionId, Height};
 
-use crate::timing::LINE_OVERDUE_MS;
+use crate::timing::{IDLE_BEHIND_MS, LINE_OVERDUE_MS};
 
-/// The deadline of new payments.
-pub(crate) const LAST: Height = Height::MAX;
 /// The deadline of what has begun, which no overload holds up.
 pub(crate) const BEGUN: Height = 0;
+/// That of letters which have time.
+pub(super) const FAR: Height = LAST - 1;
+/// That of new payments. They stand among those letters, but are never overdue.
+pub(crate) const LAST: Height = IDLE - 1;
+/// That of a hello which shows no business.
+pub(crate) const IDLE: Height = Height::MAX;
 /// An overdue hello gets only one start in so many. In a long overload all are overdue, and greetings
 /// would leave no time for claims.
 const STARTS_PER_OVERDUE_HELLO: u64 = 4;
 
-/// A deadline, and then the order of arrival.
-pub(super) type Place = (Height, u64, ConnectionId);
+/// A time, and a number that tells those of one time apart.
+pub(super) type Arrival = (u64, u64);
+pub(super) type Place = (Height, Arrival, ConnectionId);
+
+pub(super) fn place(deadline: Height, (ms, number): Arrival, connection: ConnectionId) -> Place {
+    let behind_ms = if deadline == IDLE { IDLE_BEHIND_MS } else { 0 };
+    (deadline.min(FAR), (ms + behind_ms, number), connection)
+}
 
 #[derive(Default)]
 pub(super) struct Line {
     places: BTreeSet<Place>,
-    /// The sessions' places that have a deadline, by arrival, and since when each waits.
-    claims: BTreeMap<u64, (u64, Place)>,
-    /// The same for hellos, whose waits add up over a phone's dials.
-    hellos: BTreeMap<u64, (u64, Place)>,
+    /// The places of the sessions that wait to claim.
+    claims: BTreeMap<Arrival, Place>,
+    /// Those of the hellos of phones with letters, whose waits add up over a phone's dials.
+    hellos: BTreeMap<Arrival, Place>,
     starts_since_overdue_hello: u64,
     arrivals: u64,
 }
@@ -33,21 +43,19 @@ impl Line {
         self.places.first().copied()
     }
 
-    pub fn next_arrival(&mut self) -> u64 {
+    pub fn next_arrival(&mut self, now_ms: u64) -> Arrival {
         self.arrivals += 1;
-        self.arrivals
+        (now_ms, self.arrivals)
     }
 
-    pub fn add_hello(&mut self, place @ (deadline, arrival, _): Place, since_ms: u64) {
+    pub fn add_hello(&mut self, place @ (_, arrival, _): Place, deadline: Height) {
         self.places.insert(place);
-        self.hellos.extend((deadline != LAST).then_some((arrival, (since_ms, place))));
+        self.hellos.extend((deadline <= FAR).then_some((arrival, place)));
     }
 
-    pub fn add_session(&mut self, deadline: Height, session: ConnectionId, now_ms: u64) -> Place {
-        let place = (deadline, self.next_arrival(), session);
+    pub fn add_session(&mut self, place @ (_, arrival, _): Place, deadline: Height) {
         self.places.insert(place);
-        self.claims.extend((deadline != LAST).then_some((self.arrivals, (now_ms, place))));
-        place
+        self.claims.extend((deadline <= FAR).then_some((arrival, place)));
     }
 
     pub fn leave(&mut self, place @ (_, arrival, _): Place) {
@@ -56,10 +64,10 @@ impl Line {
         self.hellos.remove(&arrival);
     }
 
-    /// Whether work with this deadline would go ahead of all that waits.
-    pub fn would_lead(&self, deadline: Height, now_ms: u64) -> bool {
-        self.first().is_none_or(|(first, ..)| deadline < first)
-            && self.overdue_hello(now_ms).is_none()
+    /// Whether work in this place would go ahead of all that waits.
+    pub fn would_lead(&self, place: Place, now_ms: u64) -> bool {
+        self.first().is_none_or(|first| place <= first)
+            && self.overdue_hello(now_ms).is_none_or(|(_, arrival, _)| place.1 < arrival)
     }
 
     pub fn count_start(&mut self) {
@@ -85,8 +93,8 @@ impl Line {
     }
 }
 
-fn overdue(by_arrival: &BTreeMap<u64, (u64, Place)>, now_ms: u64) -> Option<Place> {
-    let &(since_ms, place) = by_arrival.values().next()?;
+fn overdue(by_arrival: &BTreeMap<Arrival, Place>, now_ms: u64) -> Option<Place> {
+    let (&(since_ms, _), &place) = by_arrival.first_key_value()?;
     (since_ms + LINE_OVERDUE_MS <= now_ms).then_some(place)
 }
 
@@ -94,31 +102,48 @@ fn overdue(by_arrival: &BTreeMap<u64, (u64, Place)>, now_ms: u64) -> Option<Plac
 mod tests {
     use super::*;
 
+    fn add_session(line: &mut Line, deadline: Height, number: u64, now_ms: u64) -> Place {
+        let place = place(deadline, line.next_arrival(now_ms), ConnectionId(number));
+        line.add_session(place, deadline);
+        place
+    }
+
     #[test]
     fn overdue_hellos_leave_most_starts_to_nearer_deadlines() {
         let mut line = Line::default();
         for number in 0..100 {
-            let place = (5000, line.next_arrival(), ConnectionId(number));
-            line.add_hello(place, 0);
-            line.add_session(100, ConnectionId(100 + number), LINE_OVERDUE_MS);
+            let hello = place(FAR, line.next_arrival(0), ConnectionId(number));
+            line.add_hello(hello, FAR);
+            add_session(&mut line, 100, 100 + number, LINE_OVERDUE_MS);
         }
         let called = std::iter::from_fn(|| {
             let (deadline, ..) = line.take_next(LINE_OVERDUE_MS)?;
             line.count_start();
             Some(deadline)
         });
-        assert_eq!(called.skip(4).take(40).filter(|&deadline| deadline == 5000).count(), 10);
+        assert_eq!(called.skip(4).take(40).filter(|&deadline| deadline == FAR).count(), 10);
     }
 
     #[test]
     fn a_late_deadline_waits_behind_nearer_ones_but_not_for_ever() {
         let mut line = Line::default();
-        line.add_session(LAST, ConnectionId(0), 0);
-        let merchant = line.add_session(5000, ConnectionId(1), 0);
+        add_session(&mut line, LAST, 0, 0);
+        let merchant = add_session(&mut line, FAR, 1, 0);
         let is_called = |&now_ms: &u64| {
-            line.add_session(100, ConnectionId(now_ms + 2), now_ms);
+            add_session(&mut line, 100, now_ms + 2, now_ms);
             line.take_next(now_ms) == Some(merchant)
         };
         assert_eq!((0..30_000).step_by(10).find(is_called), Some(LINE_OVERDUE_MS));
+    }
+
+    #[test]
+    fn payers_and_payees_go_as_they_came_and_the_idle_a_while_later() {
+        let mut line = Line::default();
+        let arrivals = [(IDLE, 0), (FAR, 1), (LAST, 2), (FAR, 3), (LAST, IDLE_BEHIND_MS + 1)];
+        for (number, (deadline, at_ms)) in (0..).zip(arrivals) {
+            add_session(&mut line, deadline, number, at_ms);
+        }
+        let called = std::iter::from_fn(|| line.take_next(IDLE_BEHIND_MS + 1)).map(|it| it.2.0);
+        assert!(called.eq([1, 2, 3, 0, 4]));
     }
 }

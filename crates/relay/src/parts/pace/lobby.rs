@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyfern_wire::phone::{LONGEST_BUSY_MS, ToPhone};
 use tallyfern_wire::{ConnectionId, Height, PhoneId, codec};
 
-use super::line::{Line, Place};
+use super::line::{Arrival, Line, Place, place};
 use crate::effects::{Effects, Timer};
 use crate::timing::{BUSY_AHEAD_MS, COME_BACK_MS, FIRST_WAIT_MS, REDIAL_MS};
 
@@ -33,8 +33,7 @@ pub(super) struct Lobby {
 
 /// It outlasts a connection, so that a phone that dials again keeps its place.
 struct Wait {
-    arrival: u64,
-    since_ms: u64,
+    arrival: Arrival,
     /// When the phone is next told to wait. If it has no call then, it is forgotten.
     due_ms: u64,
     call: Option<Call>,
@@ -43,7 +42,7 @@ struct Wait {
 
 impl Wait {
     fn place_of(&self, call: &Call) -> Place {
-        (call.deadline, self.arrival, call.connection)
+        place(call.deadline, self.arrival, call.connection)
     }
 }
 
@@ -63,7 +62,7 @@ impl Lobby {
     /// Those in line or told to come back, and since when each waits.
     pub fn waiting(&self) -> impl Iterator<Item = (PhoneId, u64)> {
         let waits = self.waits.iter().filter(|(_, wait)| !wait.has_hung_up);
-        waits.map(|(&phone, wait)| (phone, wait.since_ms))
+        waits.map(|(&phone, wait)| (phone, wait.arrival.0))
     }
 
     /// The phone is told at `tell_at_ms`, if it still waits. A full lobby turns its least urgent away.
@@ -75,8 +74,7 @@ impl Lobby {
         effects: &mut Effects,
     ) {
         let wait = self.waits.entry(phone).or_insert_with(|| Wait {
-            arrival: line.next_arrival(),
-            since_ms: now_ms,
+            arrival: line.next_arrival(now_ms),
             due_ms: now_ms,
             call: None,
             has_hung_up: false,
@@ -108,11 +106,11 @@ impl Lobby {
         Some((phone, self.unseat(phone, line)?))
     }
 
-    /// For a phone with no call. Gives the time since which it has waited.
-    pub fn forget(&mut self, phone: PhoneId) -> Option<u64> {
+    /// For a phone with no call.
+    pub fn forget(&mut self, phone: PhoneId) -> Option<Arrival> {
         let wait = self.waits.remove(&phone)?;
         self.by_due.remove(&(wait.due_ms, phone));
-        Some(wait.since_ms)
+        Some(wait.arrival)
     }
 
     pub fn on_gone(&mut self, connection: ConnectionId, now_ms: u64, line: &mut Line) {
@@ -127,7 +125,8 @@ impl Lobby {
         while let Some(&(due_ms, phone)) = self.by_due.first()
             && effects.is_due(due_ms, Timer::Line)
         {
-            let Wait { since_ms, call: Some(Call { connection, .. }), .. } = *self.wait(phone)
+            let Wait { arrival: (since_ms, _), call: Some(Call { connection, .. }), .. } =
+                *self.wait(phone)
             else {
                 self.forget(phone);
                 continue;
@@ -153,7 +152,7 @@ impl Lobby {
         self.callers.insert(call.connection, phone);
         let wait = self.wait(phone);
         let place = wait.place_of(&call);
-        line.add_hello(place, wait.since_ms);
+        line.add_hello(place, call.deadline);
         wait.call = Some(call);
         self.places.insert(place);
     }

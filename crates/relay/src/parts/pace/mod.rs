@@ -1,6 +1,7 @@
 //! Admission control: starting work no faster than it can be finished, and telling phones to wait.
 //!
-//! What has begun never waits here, so its messages stay quick under any load.
+//! What has begun never waits here, so its messages stay quick under any load. A wake waits once, for
+//! its greeting: what it then starts is charged to the rate, and so delays later wakes instead.
 
 mod delay;
 mod line;
@@ -9,17 +10,20 @@ mod rate;
 
 use std::collections::BTreeMap;
 
+use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::{ConnectionId, Height, PhoneId};
 
 use self::delay::Delay;
-pub(crate) use self::line::{BEGUN, LAST};
-use self::line::{Line, Place};
+use self::line::{Arrival, FAR, Line, Place, place};
+pub(crate) use self::line::{BEGUN, IDLE, LAST};
 pub(crate) use self::lobby::Call;
 use self::lobby::Lobby;
 use self::rate::Rate;
 use crate::config::Settings;
 use crate::effects::{Effects, Timer};
-use crate::timing::{BUSY_COMMIT_MS, SHORT_WAIT_MS, TAKEOVER_PAUSE_US};
+use crate::timing::{
+    BUSY_COMMIT_MS, NEAR_CUTOFF_BLOCKS, SHORT_WAIT_MS, TAKEOVER_PAUSE_US, WAKE_MS,
+};
 
 /// A turn ends after proposing states with this many locks, which bounds its time and its batch.
 const TURN_LOCKS: usize = 16_384;
@@ -31,6 +35,10 @@ pub(crate) struct Pace {
     line: Line,
     /// Where each session that waits to start something stands in the line.
     sessions: BTreeMap<ConnectionId, Place>,
+    /// When each session's hello came, and until when its wake lasts.
+    wakes: BTreeMap<ConnectionId, (Arrival, u64)>,
+    /// The last expiry that is near enough to go ahead of earlier business.
+    horizon: Height,
     lobby: Lobby,
     /// The one that has just left the head of the line.
     called: Option<Place>,
@@ -57,6 +65,14 @@ impl Pace {
 
     pub fn on_committed(&mut self, turn_ms: u64, now_ms: u64) {
         self.delay.on_committed(turn_ms, now_ms);
+    }
+
+    pub fn set_height(&mut self, height: Height, margins: Margins) {
+        self.horizon = height + margins.cutoff_blocks() + NEAR_CUTOFF_BLOCKS;
+    }
+
+    fn rank(&self, deadline: Height) -> Height {
+        if deadline <= self.horizon { deadline } else { deadline.max(FAR) }
     }
 
     /// The nearest deadline that waits.
@@ -92,17 +108,22 @@ impl Pace {
 
     /// Whether the phone can pass the lobby by. A busy relay's greeting is late even with no line.
     pub fn may_greet(&self, phone: &PhoneId, deadline: Height, now_ms: u64) -> bool {
-        self.is_next(deadline, now_ms) && !self.is_busy(now_ms) && !self.lobby.has_call_of(phone)
+        let own = place(self.rank(deadline), (now_ms, u64::MAX), ConnectionId(0));
+        self.line.would_lead(own, now_ms)
+            && self.rate.is_free(now_ms)
+            && !self.is_busy(now_ms)
+            && !self.lobby.has_call_of(phone)
     }
 
     pub fn enter_lobby(&mut self, phone: PhoneId, call: Call, now_ms: u64, effects: &mut Effects) {
         let tell_at_ms = if self.is_busy(now_ms) { now_ms } else { now_ms + SHORT_WAIT_MS };
+        let call = Call { deadline: self.rank(call.deadline), ..call };
         self.lobby.enter((phone, call), (now_ms, tell_at_ms), &mut self.line, effects);
         self.lobby.tend(now_ms, effects);
     }
 
     pub fn on_letter(&mut self, payee: PhoneId, expiry: Height) {
-        self.lobby.hasten(payee, expiry, &mut self.line);
+        self.lobby.hasten(payee, self.rank(expiry), &mut self.line);
     }
 
     /// The phones that are in line or have been told to come back, and since when each waits.
@@ -134,9 +155,11 @@ impl Pace {
     }
 
     /// Gives the time since which the phone has waited.
-    pub fn on_let_in(&mut self, phone: PhoneId, now_ms: u64) -> u64 {
+    pub fn on_let_in(&mut self, connection: ConnectionId, phone: PhoneId, now_ms: u64) -> u64 {
         self.charge(0, now_ms);
-        self.lobby.forget(phone).unwrap_or(now_ms)
+        let arrival = self.lobby.forget(phone).unwrap_or_else(|| self.line.next_arrival(now_ms));
+        self.wakes.insert(connection, (arrival, now_ms + WAKE_MS));
+        arrival.0
     }
 
     pub fn is_waiting(&self, session: ConnectionId) -> bool {
@@ -144,6 +167,7 @@ impl Pace {
     }
 
     pub fn on_gone(&mut self, connection: ConnectionId, now_ms: u64) {
+        self.wakes.remove(&connection);
         self.lobby.on_gone(connection, now_ms, &mut self.line);
         self.sessions.remove(&connection).inspect(|&place| self.line.leave(place));
     }
@@ -156,18 +180,27 @@ impl Pace {
         payments: usize,
         now_ms: u64,
     ) -> bool {
-        if self.called.is_some_and(|(called, ..)| deadline <= called)
-            || self.is_next(deadline, now_ms)
+        let (deadline, held) = (self.rank(deadline), self.sessions.get(&connection).copied());
+        let woke = self.wakes.get(&connection).filter(|it| now_ms < it.1).map(|it| it.0);
+        let arrival = held.map(|it| it.1).or(woke);
+        let arrival = arrival.unwrap_or_else(|| self.line.next_arrival(now_ms));
+        let own = place(deadline, arrival, connection);
+        let has_time = match woke {
+            Some(_) => !self.rate.is_overloaded(),
+            None => self.rate.is_free(now_ms),
+        };
+        if self.called.is_some_and(|(called, ..)| own.0 <= called)
+            || (has_time && self.line.would_lead(own, now_ms))
         {
             self.charge(payments, now_ms);
             return true;
         }
-        let place = self.sessions.get(&connection).copied();
-        if place.is_none_or(|(waiting, ..)| deadline < waiting) {
-            place.inspect(|&place| self.line.leave(place));
-            let place = self.line.add_session(deadline, connection, now_ms);
-            self.sessions.insert(connection, place);
+        let own = held.map_or(own, |held| held.min(own));
+        if let Some(held) = held.filter(|&it| it != own) {
+            self.line.leave(held);
         }
+        self.line.add_session(own, deadline);
+        self.sessions.insert(connection, own);
         false
     }
 
@@ -180,10 +213,6 @@ impl Pace {
             let at_us = if deadline == BEGUN { self.ready_at_us } else { self.rate.free_at_us() };
             effects.is_due(at_us.div_ceil(1000), Timer::Line)
         })
-    }
-
-    fn is_next(&self, deadline: Height, now_ms: u64) -> bool {
-        self.line.would_lead(deadline, now_ms) && self.rate.is_free(now_ms)
     }
 
     fn charge(&mut self, payments: usize, now_ms: u64) {

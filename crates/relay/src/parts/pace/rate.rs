@@ -46,6 +46,10 @@ impl Rate {
         !self.is_overloaded && self.free_at_us <= now_ms * 1000
     }
 
+    pub fn is_overloaded(&self) -> bool {
+        self.is_overloaded
+    }
+
     pub fn was_strained(&self, now_ms: u64) -> bool {
         now_ms < self.strained_until_ms
     }

@@ -45,6 +45,7 @@ fn a_payee_is_shown_its_own_letters_and_hears_of_one_that_is_withdrawn() {
 #[test]
 fn a_session_has_one_place_in_line_and_takes_it_along_when_it_ends() {
     let mut pace = Pace::default();
+    pace.set_height(900, tallyfern_wire::deadlines::Margins::LONG);
     pace.on_overload(0);
     for deadline in [900, 500, 700] {
         assert!(!pace.may_start(FIRST, deadline, 1, 0));

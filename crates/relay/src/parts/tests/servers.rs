@@ -68,7 +68,7 @@ fn a_tower_that_answers_twice_makes_no_quorum() {
     let has_quorum = |id| {
         let mut answer: FromTower = zeros();
         answer.attestation.finding = Finding::Good;
-        towers.on_answer(TowerId(id), answer, &directory).map(|it| it.has_quorum)
+        towers.on_answer(TowerId(id), answer, &directory, 0).map(|it| it.has_quorum)
     };
     assert_eq!([0, 0, 1, 2].map(has_quorum), [Some(false), None, Some(true), None]);
 }

@@ -2,6 +2,7 @@
 
 mod allowances;
 mod grants;
+mod lags;
 mod outgoing;
 mod samples;
 
@@ -16,6 +17,7 @@ use tallyfern_wire::{ConnectionId, GroupId, Height, Preimage, Tag, TowerId, diar
 use self::allowances::Allowances;
 pub(crate) use self::allowances::{Cargo, PaidFrom};
 use self::grants::Grants;
+use self::lags::Lags;
 pub(crate) use self::outgoing::Haste;
 use self::outgoing::Outgoing;
 use self::samples::{Sample, Samples};
@@ -34,6 +36,7 @@ pub(crate) struct Towers {
     requests: BTreeMap<(ConnectionId, u32), TowerRequest>,
     allowances: Allowances,
     grants: Grants,
+    lags: Lags,
     samples: Samples,
 }
 
@@ -48,6 +51,8 @@ pub(crate) struct Answered {
     pub group: GroupId,
     pub has_quorum: bool,
     pub is_over: bool,
+    /// It has a reveal, which is still shut.
+    pub is_open_claim: bool,
     /// Those of its reveal, once the towers' shares open that.
     pub preimages: Option<Vec<Preimage>>,
 }
@@ -60,6 +65,8 @@ struct TowerRequest {
     awaited: Vec<bool>,
     shares: Vec<Option<Share>>,
     good: usize,
+    /// The phone has been told to turn to its second group.
+    is_turned: bool,
 }
 
 stored!(Towers: samples);
@@ -72,6 +79,7 @@ impl Towers {
             requests: BTreeMap::new(),
             allowances: Allowances::default(),
             grants: Grants::default(),
+            lags: Lags::default(),
             samples: Samples::load(state)?,
         })
     }
@@ -152,6 +160,7 @@ impl Towers {
     }
 
     pub fn on_lost(&mut self, tower: TowerId, now_ms: u64) {
+        self.lags.on_heard(tower);
         if self.is_linked(tower) {
             *self.link_mut(tower) = TowerLink::Down { since_ms: now_ms };
         }
@@ -216,8 +225,10 @@ impl Towers {
         if reached > 0 {
             let shares = vec![None; awaited.len()];
             let sample = Sample { tag, uploader, penalties: u64::MAX };
-            self.requests
-                .insert(key, TowerRequest { sample, group, reveal, awaited, shares, good: 0 });
+            self.requests.insert(
+                key,
+                TowerRequest { sample, group, reveal, awaited, shares, good: 0, is_turned: false },
+            );
         }
         reached
     }
@@ -244,15 +255,20 @@ impl Towers {
         tower: TowerId,
         answer: FromTower,
         directory: &Directory,
+        now_ms: u64,
     ) -> Option<Answered> {
         if let TowerLink::Up { silence, .. } = self.link_mut(tower) {
             silence.end();
         }
+        self.lags.on_heard(tower);
         let key = (ConnectionId(answer.request.session), answer.request.number);
         let request = self.requests.get_mut(&key)?;
         let TowerRequest { sample: Sample { tag, .. }, group, .. } = *request;
         let place = directory.group(group).position(|member| member.id == tower);
         let place = place.filter(|&place| std::mem::take(&mut request.awaited[place]))?;
+        for (mate, _) in directory.group(group).zip(&request.awaited).filter(|it| *it.1) {
+            self.lags.on_outrun(mate.id, now_ms);
+        }
         request.shares[place] = answer.share;
         request.good += usize::from(answer.attestation.finding == Finding::Good);
         let preimages = request.reveal.as_ref().and_then(|reveal| reveal.open(&request.shares));
@@ -263,6 +279,7 @@ impl Towers {
             self.samples.note(group, request.sample);
         }
         let is_over = has_quorum || !request.awaited.contains(&true);
+        let is_open_claim = !is_over && request.reveal.is_some();
         // An answer that follows the quorum's cannot be timed, and has the benefit of the doubt.
         for member in directory.group(group).filter(|it| is_over || it.id == tower) {
             if let TowerLink::Up { lateness, .. } = self.link_mut(member.id) {
@@ -272,7 +289,7 @@ impl Towers {
         if is_over {
             self.requests.remove(&key);
         }
-        Some(Answered { tag, group, has_quorum, is_over, preimages })
+        Some(Answered { tag, group, has_quorum, is_over, is_open_claim, preimages })
     }
 
     /// These frames only pass on what phones have said, so they wait for no commit.

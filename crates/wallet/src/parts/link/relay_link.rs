@@ -47,6 +47,8 @@ pub(crate) struct RelayLink {
     seemed_narrow: bool,
     /// The relay's last word was that the phone must wait for its greeting.
     is_in_line: bool,
+    /// Until then it pauses after any loss, or a relay could keep it dialling.
+    hurries_from_ms: u64,
     effort: Effort,
 }
 
@@ -239,7 +241,12 @@ impl RelayLink {
             State::Dialling { since_ms, .. } => now_ms.saturating_sub(since_ms),
             _ => 0,
         };
-        let delay_ms = self.effort.pause_ms(self.failures.saturating_sub(QUICK_RETRIES), took_ms);
+        let mut delay_ms =
+            self.effort.pause_ms(self.failures.saturating_sub(QUICK_RETRIES), took_ms);
+        // A session's first loss is most likely a takeover, whose news the new leader has paced.
+        if self.failures == 0 && self.connection().is_some() && now_ms >= self.hurries_from_ms {
+            (delay_ms, self.hurries_from_ms) = (0, now_ms + STEADY_MS);
+        }
         let until_ms = now_ms + delay_ms / 2 + delay_ms * u64::from(jitter) / 256;
         (self.state, self.failures) = (State::Waiting { until_ms }, self.failures + 1);
         self.is_in_line = false;

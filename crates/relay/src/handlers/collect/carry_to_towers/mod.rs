@@ -13,7 +13,7 @@ use crate::borrows::CarryToTowersHandler;
 use crate::effects::Timer;
 use crate::parts::channels::Party;
 use crate::parts::towers::{Answered, Cargo, Haste, PaidFrom};
-use crate::timing::TOWER_REQUEST_MS;
+use crate::timing::{TOWER_LAG_MS, TOWER_REQUEST_MS};
 
 /// What a tower may store for an envelope beyond its body.
 pub(super) const SHELVING_BYTES: u64 = 256;
@@ -58,11 +58,25 @@ impl CarryToTowersHandler<'_> {
         (request, group): (u32, GroupId),
         is_for_claim: bool,
     ) -> bool {
-        let is_down = self.is_down(group, is_for_claim);
+        let (directory, now_ms) = (&self.settings.directory, self.context.now_ms);
+        let tag = self.sessions[&connection].tag().filter(|_| is_for_claim);
+        let is_down = self.is_down(group, is_for_claim)
+            || tag.is_some_and(|it| self.towers.is_second_quicker((it, group), directory, now_ms));
         if is_down {
             self.sessions[&connection].tell(&ToPhone::Unreached(request));
         }
         is_down
+    }
+
+    pub fn turn_stalled_claims_away(&mut self) {
+        let directory = &self.settings.directory;
+        for (connection, request) in self.towers.take_stalled_claims(directory, self.context.now_ms)
+        {
+            self.sessions
+                .touch(connection)
+                .into_iter()
+                .for_each(|it| it.tell(&ToPhone::Unreached(request)));
+        }
     }
 
     pub fn upload(&mut self, connection: ConnectionId, upload: Upload) -> Result<(), Violation> {
@@ -163,11 +177,16 @@ impl CarryToTowersHandler<'_> {
             &emptied,
         );
         let FromTower { request: RequestId { session, number }, attestation, .. } = answer;
-        let Some(Answered { tag, group, has_quorum, is_over, preimages }) =
-            self.towers.on_answer(tower, answer, &self.settings.directory)
+        let Some(Answered { tag, group, has_quorum, is_over, is_open_claim, preimages }) =
+            self.towers.on_answer(tower, answer, &self.settings.directory, self.context.now_ms)
         else {
             return;
         };
+        if is_open_claim {
+            // Rounded, so that many claims share a look.
+            let at_ms = (self.context.now_ms + TOWER_LAG_MS).next_multiple_of(TOWER_LAG_MS / 8);
+            self.effects.is_due(at_ms, Timer::TowerLags);
+        }
         if attestation.finding == Finding::Good {
             self.rollback.note_keeping(group, attestation.height.max(self.chain.height()));
         }

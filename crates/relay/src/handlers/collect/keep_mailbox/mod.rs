@@ -16,7 +16,7 @@ use crate::effects::Due;
 use crate::parts::gauges::Goal;
 use crate::parts::mail::{LetterKey, LetterName, Mail, Upstream, last_chance};
 use crate::parts::peers::Errand;
-use crate::timing::RELEASE_RETRY_MS;
+use crate::timing::{KEPT_LOCK_BLOCKS, NEAR_CUTOFF_BLOCKS, RELEASE_RETRY_MS};
 
 impl KeepMailboxHandler<'_> {
     /// For a release that was refused, or whose lock has gone back.
@@ -91,8 +91,12 @@ impl KeepMailboxHandler<'_> {
             self.peers.outbox_mut(origin).push(Errand::Decline, face);
         }
         if mail.upstream.is_some() && mail.claim.is_none() {
-            // Its payee lost its session with the last leader.
-            self.effects.watch((0, Due::Mail(key)));
+            // Its payee lost its session with the last leader, and must release it again. Near the
+            // cutoff that release is for the payer's relay to judge (R21).
+            let height = self.chain.height();
+            let is_far = height + NEAR_CUTOFF_BLOCKS < self.settings.margins().cutoff(face.expiry);
+            let until = if is_far { height + KEPT_LOCK_BLOCKS } else { 0 };
+            self.effects.watch((until, Due::Mail(key)));
         }
 
         if is_unanswered {

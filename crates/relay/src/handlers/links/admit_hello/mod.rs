@@ -11,7 +11,7 @@ use tallyfern_wire::{ConnectionId, Height, PhoneId, Tag, codec};
 use crate::borrows::AdmitHelloHandler;
 use crate::parts::channels::{Party, Phase};
 use crate::parts::members::LastHello;
-use crate::parts::pace::{BEGUN, Call, LAST};
+use crate::parts::pace::{BEGUN, Call, IDLE, LAST};
 use crate::parts::sessions::Session;
 
 impl AdmitHelloHandler<'_> {
@@ -31,12 +31,17 @@ impl AdmitHelloHandler<'_> {
     /// tower, and is how tools find the leader.
     pub fn on_caller(&mut self, connection: ConnectionId, phone: PhoneId, hello: Vec<u8>) {
         let read = codec::decode_padded::<Hello>(&hello).ok().filter(|_| self.members.has(&phone));
-        let Some(Hello { generation, attempt, channel, .. }) = read else {
+        let Some(Hello { generation, attempt, channel, lookups, .. }) = read else {
             return self.on_hello(connection, phone, &hello, self.context.now_ms);
         };
         let deadline = match self.channels.has_work_under_way(&phone, channel.map(|it| it.0)) {
             true => BEGUN,
-            false => self.mail.first_expiry(&phone).unwrap_or(LAST),
+            // A hello has a lookup for each payee in its outbox.
+            false => self.mail.first_expiry(&phone).unwrap_or(if lookups.is_empty() {
+                IDLE
+            } else {
+                LAST
+            }),
         };
         if self.pace.may_greet(&phone, deadline, self.context.now_ms) {
             return self.let_in(connection, phone, &hello);
@@ -47,7 +52,7 @@ impl AdmitHelloHandler<'_> {
     }
 
     fn let_in(&mut self, connection: ConnectionId, phone: PhoneId, hello: &[u8]) {
-        let woke_ms = self.pace.on_let_in(phone, self.context.now_ms);
+        let woke_ms = self.pace.on_let_in(connection, phone, self.context.now_ms);
         self.on_hello(connection, phone, hello, woke_ms);
     }
 
