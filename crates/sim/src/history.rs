@@ -95,7 +95,7 @@ pub struct History {
     pub locks: BTreeMap<PaymentHash, BTreeSet<Tag>>,
     /// The payee's deadline under the last claim lock that it stored for each payment.
     pub claim_deadlines: BTreeMap<PaymentHash, Height>,
-    /// The same, under the last claim lock that a relay has sent. Its payee may never have had it.
+    /// The draft's deadline under the last claim lock that a relay has sent for each payment.
     pub offered_deadlines: BTreeMap<PaymentHash, Height>,
     /// The withdrawals that a wallet has called cancelled by a reorg, if the chain then showed that cause.
     pub cancellations: Vec<Noted<Amount>>,
