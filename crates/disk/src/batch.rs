@@ -21,6 +21,10 @@ pub struct Batch {
 }
 
 impl Batch {
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { encoded: Vec::with_capacity(bytes), recipes: Vec::new() }
+    }
+
     pub fn put(&mut self, key: Vec<u8>, value: Vec<u8>) {
         self.push((&key, Some(&value)));
     }

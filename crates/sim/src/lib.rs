@@ -17,5 +17,5 @@ pub use env::{Action, Actor, Chain, Dial, Env, Frame, Input, Weather};
 pub use history::{Finding, History, Noted};
 pub use nodes::Phone;
 pub use shape::{Party, Shape};
-pub use store::{PhoneStore, RelayStore, StoredChannel};
+pub use store::{PhoneStore, RelayStore, RelayWork, StoredChannel};
 pub use world::{Death, Disk, World};

@@ -136,9 +136,21 @@ pub struct RelayStore {
     proposed: BTreeMap<u64, Batch>,
     /// For each earlier term, its first write that did not survive.
     lost: BTreeMap<u64, u64>,
+    work: RelayWork,
+}
+
+/// What a relay has committed, with every row that a turn writes again.
+#[derive(Clone, Copy, Default)]
+pub struct RelayWork {
+    pub rows: u64,
+    pub bytes: u64,
 }
 
 impl RelayStore {
+    pub fn work_so_far(&self) -> RelayWork {
+        self.work
+    }
+
     /// The keys that begin with `prefix`, and their values.
     pub fn scan(&self, prefix: u8) -> impl Iterator<Item = (&Vec<u8>, &Vec<u8>)> {
         self.records.range(vec![prefix]..).take_while(move |(key, _)| key[0] == prefix)
@@ -271,6 +283,8 @@ impl RelayStore {
     fn apply_next(&mut self) {
         let (_, batch) = self.proposed.pop_first().expect("the caller has counted them");
         for (key, value) in batch.iter() {
+            self.work.rows += 1;
+            self.work.bytes += (key.len() + value.map_or(0, <[u8]>::len)) as u64;
             if let Some(value) = value {
                 if key[0] == Prefix::Channels as u8 {
                     self.note_channel(key, value);

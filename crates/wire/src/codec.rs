@@ -66,7 +66,7 @@ pub fn take_versioned<T: DeserializeOwned>(
     }
 }
 
-pub(crate) fn append<T: Serialize + ?Sized>(value: &T, bytes: Vec<u8>) -> Vec<u8> {
+pub fn append<T: Serialize + ?Sized>(value: &T, bytes: Vec<u8>) -> Vec<u8> {
     postcard::to_extend(value, bytes).expect("our types have known lengths")
 }
 

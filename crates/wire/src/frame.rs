@@ -11,6 +11,7 @@ use crate::limits::{MAX_FRAME_MESSAGES, SMALL_FRAME_BYTES};
 
 /// A frame takes no further message once it is this long, so that a slow link still shows progress.
 const FULL_FRAME_BYTES: usize = 8192;
+const USUAL_FRAME_BYTES: usize = 1024;
 
 /// Every bare message starts with an integer in its shortest form, and this is a longer form of 0.
 const WRAPPED: [u8; 2] = [0x80, 0];
@@ -31,6 +32,9 @@ impl Frames {
     }
 
     pub fn push<T: Serialize>(&mut self, message: &T) {
+        if self.open.is_empty() {
+            self.open.reserve(USUAL_FRAME_BYTES);
+        }
         self.open = codec::append(message, std::mem::take(&mut self.open));
         self.open_messages += 1;
         let full_bytes = if self.are_small { SMALL_FRAME_BYTES } else { FULL_FRAME_BYTES };

@@ -8,6 +8,7 @@ mod farewell;
 pub(crate) mod fees;
 mod funding;
 pub(crate) mod late;
+mod output_keys;
 pub(crate) mod path;
 pub(crate) mod published;
 pub(crate) mod scripts;

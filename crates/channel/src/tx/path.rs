@@ -1,10 +1,7 @@
 //! One way to spend an output: its digest, its signature and its witness.
 
-use std::sync::LazyLock;
-
 use bitcoin::hashes::Hash;
-use bitcoin::key::TapTweak;
-use bitcoin::secp256k1::{Parity, XOnlyPublicKey};
+use bitcoin::secp256k1::Parity;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::taproot::{LeafVersion, TAPROOT_LEAF_TAPSCRIPT};
 use bitcoin::transaction::Version;
@@ -14,19 +11,15 @@ use bitcoin::{
 };
 use tallyfern_wire::Amount;
 use tallyfern_wire::channel::Sides;
-use tallyfern_wire::crypto::{SECP, Signature, VerifyKey};
+use tallyfern_wire::crypto::{Signature, VerifyKey};
 
+use super::output_keys::{UNSPENDABLE, output_key};
 use super::scripts::pay_to;
 use crate::memo::Memo;
 
 /// Output keys by their tree's root. A phone builds each output several times: to foresee it, to
 /// sign it, and for its towers' records. These are the usual outputs of two states.
 pub(crate) type Tweaks = Memo<TapNodeHash, (VerifyKey, Parity), 8>;
-
-/// BIP 341's point with no known secret, which rules out key-path spends.
-static UNSPENDABLE: LazyLock<XOnlyPublicKey> = LazyLock::new(|| {
-    "50929b74c1a04954b78b4b6035e97a5e078a5a0f28ec96d547bfee9ace803ac0".parse().expect("a point")
-});
 
 /// A script, and the proof that an output commits to it.
 #[derive(Clone, Debug)]
@@ -47,12 +40,10 @@ impl Path {
     /// Costs one Taproot tweak, unless `tweaks` has it. `siblings` run from the leaf to the root.
     pub fn taproot(script: ScriptBuf, siblings: &[TapNodeHash], tweaks: Option<&Tweaks>) -> Self {
         let root = siblings.iter().copied().fold(leaf_node(&script), TapNodeHash::from_node_hashes);
-        let tweak = || {
-            let (key, parity) = UNSPENDABLE.tap_tweak(&SECP, Some(root));
-            (VerifyKey(key.serialize()), parity)
-        };
+        let tweak = || output_key(root);
         let (key, parity) = tweaks.map_or_else(tweak, |known| known.get(root, tweak));
-        let mut control = vec![TAPROOT_LEAF_TAPSCRIPT | parity.to_u8()];
+        let mut control = Vec::with_capacity(33 + 32 * siblings.len());
+        control.push(TAPROOT_LEAF_TAPSCRIPT | parity.to_u8());
         control.extend(UNSPENDABLE.serialize());
         control.extend(siblings.iter().flat_map(|node| node.to_byte_array()));
         Self { script, script_pubkey: pay_to(&key), control: Some(control), waiver: Vec::new() }

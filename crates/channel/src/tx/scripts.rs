@@ -32,7 +32,7 @@ pub(crate) struct Wait {
 
 /// The same as `wire::chain::coin_script`, without parsing a key that is known to be good.
 pub(crate) fn pay_to(key: &VerifyKey) -> ScriptBuf {
-    Builder::new().push_int(1).push_slice(key.0).into_script()
+    Builder::from(Vec::with_capacity(34)).push_int(1).push_slice(key.0).into_script()
 }
 
 /// Keyless, so that a tower can bump what a phone handed it.
@@ -41,12 +41,12 @@ pub(crate) fn anchor() -> TxOut {
 }
 
 pub(crate) fn funding_leaf(keys: &Sides<VerifyKey>) -> ScriptBuf {
-    both_sign(Builder::new(), keys)
+    both_sign(builder(), keys)
 }
 
 /// A funding's leaf, behind a `mark` that does nothing.
 pub(crate) fn marked_leaf(mark: [u8; 4], keys: &Sides<VerifyKey>) -> ScriptBuf {
-    both_sign(Builder::new().push_slice(mark).push_opcode(OP_DROP), keys)
+    both_sign(builder().push_slice(mark).push_opcode(OP_DROP), keys)
 }
 
 impl<'a> Scripts<'a> {
@@ -133,13 +133,13 @@ impl<'a> Scripts<'a> {
             true => both_sign(builder, &self.keys),
             false => one_signs(builder, &self.keys[taker]),
         };
-        let preimages = claim.hashes.iter().fold(Builder::new(), |all, hash| reveal(all, &hash.0));
+        let preimages = claim.hashes.iter().fold(builder(), |all, hash| reveal(all, &hash.0));
         // The signatures on a second stage fix its wait, and both sides can then sign another.
         let is_unfixed = claim.is_waivable && is_joint(Side::Host);
         let wait = if is_unfixed { Wait::default() } else { claim_wait(claim) };
         ClaimLeaves {
             success: end(preimages, Side::Guest),
-            timeout: end(wait_for(Builder::new(), wait), Side::Host),
+            timeout: end(wait_for(builder(), wait), Side::Host),
             penalty: leaf_node(&self.penalty_leaf(publisher, revocation)),
             tweaks: self.tweaks,
         }
@@ -153,19 +153,18 @@ impl<'a> Scripts<'a> {
     fn split_leaf(&self, kind: ChannelKind) -> ScriptBuf {
         match kind.waives_holds() {
             true => marked_leaf(*b"both", &self.keys),
-            false => both_sign(wait_for(Builder::new(), self.penalty_wait()), &self.keys),
+            false => both_sign(wait_for(builder(), self.penalty_wait()), &self.keys),
         }
     }
 
     fn penalty_leaf(&self, publisher: Side, revocation: &RevocationHash) -> ScriptBuf {
-        one_signs(reveal(Builder::new(), &revocation.0), &self.keys[publisher.other()])
+        one_signs(reveal(builder(), &revocation.0), &self.keys[publisher.other()])
     }
 
     /// `taker` with the preimage of `hash`, or the other side after `wait`. A top item of 32 bytes
     /// must be the preimage, so a witness always shows which branch it took.
     fn secret_or_wait(&self, hash: &[u8; 32], taker: Side, wait: Wait) -> ScriptBuf {
-        let with_secret = if_secret(Builder::from(Vec::with_capacity(128)), hash)
-            .push_slice(even_key(&self.keys[taker]));
+        let with_secret = if_secret(builder(), hash).push_slice(even_key(&self.keys[taker]));
         wait_for(with_secret.push_opcode(OP_ELSE).push_opcode(OP_DROP), wait)
             .push_slice(even_key(&self.keys[taker.other()]))
             .push_opcode(OP_ENDIF)
@@ -195,8 +194,7 @@ impl<'a> Scripts<'a> {
 
     /// One push for both branches, so that the smallest lock still pays for its own spend.
     fn key_below(&self, side: Side) -> Builder {
-        let builder = Builder::from(Vec::with_capacity(136));
-        builder.push_slice(even_key(&self.keys[side])).push_opcode(OP_SWAP)
+        builder().push_slice(even_key(&self.keys[side])).push_opcode(OP_SWAP)
     }
 
     /// An older trunk's lock, whose waiver signs the whole script.
@@ -220,6 +218,11 @@ pub(crate) fn waiver_code(lock: &Script) -> &Script {
     let separator = Instruction::Op(OP_CODESEPARATOR);
     let found = lock.instruction_indices().flatten().find(|(_, it)| *it == separator);
     found.map_or(lock, |(at, _)| &lock[at + 1..])
+}
+
+/// With room for any script but a claim's.
+fn builder() -> Builder {
+    Builder::from(Vec::with_capacity(136))
 }
 
 /// Opens a branch for a top item of 32 bytes, and takes that as the preimage of `hash`.

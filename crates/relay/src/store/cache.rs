@@ -2,15 +2,17 @@
 //! whose changes the replica's copy may still lack.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::hash::Hash;
 use std::ops::RangeBounds;
 
 use elsa::FrozenMap;
+use foldhash::fast::RandomState;
 use tallyfern_replica::StateView;
 
 use super::paging::read_mark;
 use super::prefix::Prefix;
+use super::unstored::Unstored;
 use super::{LoadError, still_readable};
 
 /// A value that had to be read back is in use: its phone is awake, and each step looks at its whole
@@ -27,11 +29,11 @@ type Reader<K, V> = fn(&StateView, Prefix, &K) -> Result<V, LoadError>;
 pub(super) struct Cache<K, V> {
     prefix: Prefix,
     read: Reader<K, V>,
-    residents: FrozenMap<K, Box<Resident<V>>>,
+    residents: FrozenMap<K, Box<Resident<V>>, RandomState>,
     /// In this turn.
-    changed: BTreeSet<K>,
-    /// Each with the least mark of a state that holds its value as it is. All are resident.
-    unstored: BTreeMap<K, u64>,
+    changed: Vec<K>,
+    /// All are resident.
+    unstored: Unstored<K>,
     /// Holds every value that is not resident.
     state: StateView,
     /// The table has had no value in this term.
@@ -48,6 +50,16 @@ struct Resident<V> {
     value: V,
     last_use: Cell<u64>,
     was_read_back: bool,
+    has_changed: bool,
+    /// The least mark of a state that holds the value as it is.
+    stored_at: u64,
+}
+
+impl<V> Resident<V> {
+    fn new(value: V, last_use: u64, was_read_back: bool) -> Box<Self> {
+        let last_use = Cell::new(last_use);
+        Box::new(Self { value, last_use, was_read_back, has_changed: false, stored_at: 0 })
+    }
 }
 
 impl<K: Copy + Ord + Hash, V: Default> Cache<K, V> {
@@ -55,9 +67,9 @@ impl<K: Copy + Ord + Hash, V: Default> Cache<K, V> {
         Ok(Self {
             prefix,
             read,
-            residents: FrozenMap::new(),
-            changed: BTreeSet::new(),
-            unstored: BTreeMap::new(),
+            residents: FrozenMap::default(),
+            changed: Vec::new(),
+            unstored: Unstored::default(),
             state: state.clone(),
             is_unused: false,
             uses: Cell::new(0),
@@ -86,7 +98,7 @@ impl<K: Copy + Ord + Hash, V: Default> Cache<K, V> {
             Some(resident) => resident,
             None => {
                 let value = self.read(key)?;
-                self.residents.insert(*key, self.resident(value, true))
+                self.residents.insert(*key, Resident::new(value, 0, true))
             }
         };
         resident.last_use.set(self.next_use());
@@ -111,24 +123,24 @@ impl<K: Copy + Ord + Hash, V: Default> Cache<K, V> {
 
     pub fn edit(&mut self, key: &K) -> &mut V {
         self.get(key);
-        self.note_change(*key);
-        &mut self.residents.as_mut().get_mut(key).expect("it was just read").value
+        &mut self.change(*key).value
     }
 
     /// Needs no read.
     pub fn put(&mut self, key: K, value: V) {
-        let resident = self.resident(value, false);
-        self.residents.as_mut().insert(key, resident);
-        self.note_change(key);
+        let last_use = self.next_use();
+        let resident = self.change(key);
+        (resident.value, resident.was_read_back) = (value, false);
+        resident.last_use.set(last_use);
     }
 
     /// The keys whose values may differ from those in `state`.
     pub fn unstored(&self, keys: impl RangeBounds<K>) -> impl Iterator<Item = K> {
-        self.unstored.range(keys).map(|(key, _)| *key)
+        self.unstored.range(keys)
     }
 
     pub fn has_changed(&self, key: &K) -> bool {
-        self.changed.contains(key)
+        self.residents.get(key).is_some_and(|it| it.has_changed)
     }
 
     pub fn has_changes(&self) -> bool {
@@ -136,14 +148,17 @@ impl<K: Copy + Ord + Hash, V: Default> Cache<K, V> {
     }
 
     pub fn take_changes(&mut self, mut write: impl FnMut(K, &mut V)) {
-        for key in std::mem::take(&mut self.changed) {
-            write(key, &mut self.residents.as_mut().get_mut(&key).expect("it is unstored").value);
+        for key in self.changed.drain(..) {
+            let resident = self.residents.as_mut().get_mut(&key).expect("it is unstored");
+            resident.has_changed = false;
+            write(key, &mut resident.value);
         }
     }
 
     /// See [`super::AnyTable::page_out`].
     pub fn page_out(&mut self, state: &StateView, its_mark: u64, most: usize) -> bool {
         self.state = state.clone();
+        self.unstored.forget_up_to(its_mark);
         self.calls += 1;
         self.earlier_uses.push_back(self.uses.get());
         let is_full = self.earlier_uses.len() > READ_BACK_CALLS - CALLS_PER_SWEEP;
@@ -153,7 +168,6 @@ impl<K: Copy + Ord + Hash, V: Default> Cache<K, V> {
         if residents.len() <= most * factor {
             return false;
         }
-        self.unstored.retain(|_, mark| *mark > its_mark);
         let mut uses: Vec<_> = residents.values().map(|it| it.last_use.get()).collect();
         let mut last_use_beyond = |kept: usize| {
             uses.len().checked_sub(kept + 1).map(|place| *uses.select_nth_unstable(place).1)
@@ -161,9 +175,9 @@ impl<K: Copy + Ord + Hash, V: Default> Cache<K, V> {
         let stale = last_use_beyond(most * 7 / 8);
         let stale_if_read =
             last_use_beyond(most * READ_BACK_FACTOR * 7 / 8).max(long_ago).min(stale);
-        residents.retain(|key, it| {
+        residents.retain(|_, it| {
             Some(it.last_use.get()) > if it.was_read_back { stale_if_read } else { stale }
-                || self.unstored.contains_key(key)
+                || it.stored_at > its_mark
         });
         residents.shrink_to(2 * most);
         residents.len() > most
@@ -177,14 +191,18 @@ impl<K: Copy + Ord + Hash, V: Default> Cache<K, V> {
         if self.is_unused { Ok(V::default()) } else { (self.read)(&self.state, self.prefix, key) }
     }
 
-    fn note_change(&mut self, key: K) {
+    /// A key that is not resident gets an empty value.
+    fn change(&mut self, key: K) -> &mut Resident<V> {
         self.is_unused = false;
-        self.changed.insert(key);
-        self.unstored.insert(key, self.mark + 1);
-    }
-
-    fn resident(&self, value: V, was_read_back: bool) -> Box<Resident<V>> {
-        Box::new(Resident { value, last_use: Cell::new(self.next_use()), was_read_back })
+        let place = self.residents.as_mut().entry(key);
+        let resident = place.or_insert_with(|| Resident::new(V::default(), 0, false));
+        if !std::mem::replace(&mut resident.has_changed, true) {
+            self.changed.push(key);
+        }
+        if std::mem::replace(&mut resident.stored_at, self.mark + 1) <= self.mark {
+            self.unstored.add(key, resident.stored_at);
+        }
+        resident
     }
 
     fn next_use(&self) -> u64 {

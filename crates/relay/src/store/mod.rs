@@ -18,6 +18,7 @@ mod roster;
 mod sums;
 mod survey;
 mod table;
+mod unstored;
 
 use std::thread;
 
@@ -68,6 +69,8 @@ pub(crate) fn still_readable<T>(read: Result<T, LoadError>) -> T {
     })
 }
 
+/// What a turn writes to a table that it changes.
+const USUAL_TABLE_BYTES: usize = 1024;
 const FAILED_DISK: &str = "this replica's disk has failed";
 
 /// Whether a panic is that of [`still_readable`].
@@ -133,8 +136,9 @@ pub(crate) use stored;
 
 /// All that has changed since the last call, in the order of the tables' prefixes.
 pub(crate) fn take_changes(parts: &mut impl Stored) -> Batch {
-    let (mut changed, mut batch) = (Vec::new(), Batch::default());
+    let mut changed = Vec::new();
     parts.visit_tables(&mut |table| changed.extend(table.has_changes().then_some(table)));
+    let mut batch = Batch::with_capacity(changed.len() * USUAL_TABLE_BYTES);
     changed.sort_by_key(|table| table.prefix() as u8);
     changed.into_iter().for_each(|table| table.write_changes(&mut batch));
     batch

@@ -1,7 +1,10 @@
 //! A stored set that a new leader reads whole, and whose members come and go all the time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::hash::Hash;
 
+use foldhash::HashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyfern_replica::{Batch, StateView};
@@ -12,32 +15,34 @@ use super::{AnyTable, LoadError, Prefix, Table};
 /// would leave a tombstone for the next leader to read past.
 pub(crate) struct Roster<T> {
     slots: Table<u32, T>,
-    slot_of: BTreeMap<T, u32>,
+    slot_of: HashMap<T, u32>,
     /// All the free slots below `next`, and maybe others.
-    free: BTreeSet<u32>,
+    free: BinaryHeap<Reverse<u32>>,
     next: u32,
 }
 
-impl<T: Copy + Ord + Serialize + DeserializeOwned> Roster<T> {
+impl<T: Copy + Ord + Hash + Serialize + DeserializeOwned> Roster<T> {
     pub fn load(state: &StateView, prefix: Prefix) -> Result<Self, LoadError> {
         let slots = Table::load(state, prefix)?;
         let slot_of = slots.iter().map(|(&slot, &member)| (member, slot)).collect();
-        Ok(Self { slots, slot_of, free: BTreeSet::new(), next: 0 })
+        Ok(Self { slots, slot_of, free: BinaryHeap::new(), next: 0 })
     }
 
     /// In order.
     pub fn iter(&self) -> impl Iterator<Item = T> {
-        self.slot_of.keys().copied()
+        let mut members = Vec::from_iter(self.slot_of.keys().copied());
+        members.sort_unstable();
+        members.into_iter()
     }
 
     pub fn set(&mut self, member: T, is_in: bool) {
         if is_in && !self.slot_of.contains_key(&member) {
-            let slot = self.free.pop_first().unwrap_or_else(|| self.unused_slot());
+            let slot = self.free.pop().map_or_else(|| self.unused_slot(), |Reverse(it)| it);
             self.slots.insert(slot, member);
             self.slot_of.insert(member, slot);
         } else if !is_in && let Some(slot) = self.slot_of.remove(&member) {
             self.slots.remove(&slot);
-            self.free.insert(slot);
+            self.free.push(Reverse(slot));
         }
     }
 

@@ -37,13 +37,14 @@ impl<K: Copy + Ord + Serialize + DeserializeOwned> Sums<K> {
 
     /// Counts one record in, or takes it out again.
     pub fn set(&mut self, key: K, amount: Amount, is_in: bool) {
-        let mut sum = self.0.remove(&key).unwrap_or_default();
+        let mut sum = self.get(key);
         match is_in {
             true => sum += Tally::one(amount),
             false => sum -= Tally::one(amount),
         }
-        if sum.count > 0 {
-            self.0.insert(key, sum);
+        match sum.count {
+            0 => drop(self.0.remove(&key)),
+            _ => self.0.insert(key, sum),
         }
     }
 

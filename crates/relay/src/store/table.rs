@@ -1,6 +1,7 @@
 //! Records that live in memory and are replicated whenever they change.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::Cell;
+use std::collections::BTreeMap;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -19,10 +20,16 @@ const RECORD: Format = Format::new(&[
     (4, Layout::Current),
 ]);
 
+thread_local! {
+    /// Empty, with room for the largest row so far.
+    static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
 pub(crate) struct Table<K, V> {
     prefix: Prefix,
     records: BTreeMap<K, V>,
-    changed: BTreeSet<K>,
+    /// In this turn, and maybe more than once.
+    changed: Vec<K>,
 }
 
 impl<K, V> Table<K, V>
@@ -32,7 +39,7 @@ where
 {
     pub fn load(state: &StateView, prefix: Prefix) -> Result<Self, LoadError> {
         let records = read_all(state, prefix).collect::<Result<_, LoadError>>()?;
-        Ok(Self { prefix, records, changed: BTreeSet::new() })
+        Ok(Self { prefix, records, changed: Vec::new() })
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
@@ -41,18 +48,18 @@ where
 
     pub fn edit(&mut self, key: &K) -> Option<&mut V> {
         let record = self.records.get_mut(key)?;
-        self.changed.insert(*key);
+        self.changed.push(*key);
         Some(record)
     }
 
     pub fn insert(&mut self, key: K, record: V) {
         self.records.insert(key, record);
-        self.changed.insert(key);
+        self.changed.push(key);
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
         let record = self.records.remove(key)?;
-        self.changed.insert(*key);
+        self.changed.push(*key);
         Some(record)
     }
 
@@ -79,7 +86,9 @@ impl<K: Ord + Serialize, V: Serialize> AnyTable for Table<K, V> {
     }
 
     fn write_changes(&mut self, batch: &mut Batch) {
-        for key in std::mem::take(&mut self.changed) {
+        self.changed.sort_unstable();
+        self.changed.dedup();
+        for key in self.changed.drain(..) {
             write_one(batch, self.prefix, &key, self.records.get(&key));
         }
     }
@@ -114,9 +123,13 @@ pub(crate) fn write_one(
     key: &impl Serialize,
     record: Option<&impl Serialize>,
 ) {
-    let stored_key = codec::encode_versioned(prefix as u8, key);
-    match record {
-        Some(record) => batch.put(stored_key, RECORD.encode(record)),
-        None => batch.delete(stored_key),
+    let mut row = codec::append(&(prefix as u8, key), SCRATCH.take());
+    let key_bytes = row.len();
+    if let Some(record) = record {
+        row = codec::append(&(RECORD.version(), record), row);
     }
+    let (key, value) = row.split_at(key_bytes);
+    batch.push((key, record.map(|_| value)));
+    row.clear();
+    SCRATCH.set(row);
 }

@@ -308,7 +308,7 @@ impl ReplicaNode {
         let is_urgent = matches!(input, relay::Input::Chain(_));
         term.inputs.push(input);
         if is_urgent {
-            term.handle_inputs(env.now_ms() - self.started_ms);
+            term.handle_inputs(env, env.now_ms() - self.started_ms);
         }
         let at_ms = env.now_ms() + env.between(0..=env.weather.jitter_ms.min(2));
         term.turn_by(env, self.me, at_ms);
@@ -318,11 +318,13 @@ impl ReplicaNode {
         let is_due = |term: &&mut Term| term.turn_at_ms.is_some_and(|at_ms| at_ms <= env.now_ms());
         let Some(term) = self.term.as_mut().filter(is_due) else { return };
         term.turn_at_ms = None;
-        term.handle_inputs(env.now_ms() - self.started_ms);
+        term.handle_inputs(env, env.now_ms() - self.started_ms);
         if env.chance(env.weather.overloads) {
             term.relay.handle(env.now_ms() - self.started_ms, relay::Input::Overloaded);
         }
-        let turn = term.gate.pass(term.relay.poll(env.now_ms() - self.started_ms));
+        let mut turn = relay::Turn::default();
+        (env.around_relays)(&mut || turn = term.relay.poll(env.now_ms() - self.started_ms));
+        let turn = term.gate.pass(turn);
         if let Some(asked_ms) = turn.read_tip {
             env.call_chain(self.me, Call::Tip { asked_ms }, tip_and_fee_rate);
         }
@@ -347,8 +349,10 @@ impl ReplicaNode {
 }
 
 impl Term {
-    fn handle_inputs(&mut self, now_ms: u64) {
-        self.relay.handle_all(now_ms, std::mem::take(&mut self.inputs));
+    fn handle_inputs(&mut self, env: &Env, now_ms: u64) {
+        (env.around_relays)(&mut || {
+            self.relay.handle_all(now_ms, std::mem::take(&mut self.inputs))
+        });
     }
 
     fn turn_by(&mut self, env: &mut Env, me: Party, at_ms: u64) {

@@ -1,0 +1,35 @@
+//! What the leaders of all relays together write and allocate.
+
+use std::cell::Cell;
+
+use tallyfern_sim::World;
+
+use crate::assert_within_limits;
+use crate::traffic::Traffic;
+
+thread_local!(static ALLOCATIONS: Cell<u64> = const { Cell::new(0) });
+
+fn written(world: &World) -> [u64; 2] {
+    let all = || world.env.relay_stores.iter().map(|it| it.work_so_far());
+    [all().map(|it| it.rows).sum(), all().map(|it| it.bytes).sum()]
+}
+
+/// Nearly every input has a turn of its own here. A busy relay's turns share many of their rows.
+#[test]
+fn relays_do_no_more_for_a_payment_than_their_best_so_far() {
+    let mut traffic = Traffic::warmed_up();
+    traffic.world.env.around_relays = |step| {
+        ALLOCATIONS.set(ALLOCATIONS.get() + allocation_counter::measure(step).count_total);
+    };
+    let before = written(&traffic.world);
+    let payments = traffic.play_round() + traffic.play_round();
+    let [rows, bytes] = [0, 1].map(|at| written(&traffic.world)[at] - before[at]);
+    assert_within_limits(
+        payments,
+        &[
+            ("rows that leaders write", rows, 60.0),
+            ("bytes that leaders write", bytes, 12_000.0),
+            ("allocations of leaders' logic", ALLOCATIONS.get(), 720.0),
+        ],
+    );
+}
