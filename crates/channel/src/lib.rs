@@ -18,7 +18,7 @@ pub mod tx;
 
 pub use batch::ClaimBatch;
 pub use changes::require;
-pub use channel::{Channel, Completed, Examined, Progress};
+pub use channel::{Channel, Completed, Examined, Progress, SignedPlan};
 pub use keys::{ChannelKeys, first_revocation_hashes};
 pub use mirror::Unheard;
 pub use open::{Basis, Draft, Funded, OpenError, Stake};

@@ -6,6 +6,7 @@ mod common;
 mod cuts;
 mod drafts;
 mod hellos;
+mod large_turns;
 mod offers;
 mod releases;
 mod room;

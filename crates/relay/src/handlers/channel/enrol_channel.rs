@@ -18,7 +18,7 @@ impl EnrolChannelHandler<'_> {
         let Funded { channel, inputs, is_free_deposit } = funded;
         let first_room = channel.state().balances.host;
         let funding = Unconfirmed::new(inputs, replaces);
-        let (channel, phase) = (Box::new(channel), Phase::Funding(Box::new(funding)));
+        let (channel, phase) = (channel.into(), Phase::Funding(Box::new(funding)));
         let signed_at = self.chain.height();
         let old = replaces.and_then(|old| self.channels.get(&old));
         let has_had_grant = old.is_some_and(|old| old.has_had_grant);

@@ -1,47 +1,36 @@
-//! Signing and verifying for many channels at once, on several cores.
+//! Signing and verifying beside the logic, on other cores.
 //!
-//! Two thirds of the logic's time is spent there. All decisions stay on one thread and in order, so
-//! the number of cores changes no result.
+//! A step is checked while the inputs before it are handled, and a proposal or a draft is signed
+//! while later ones are decided. All decisions stay on one thread and in order, so the number of
+//! cores changes no result.
 
-use std::collections::BTreeMap;
-use std::sync::LazyLock;
-
-use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use foldhash::HashSet;
 use tallyfern_channel::{Channel, Examined, Violation};
-use tallyfern_wire::channel::{Changes, Step};
+use tallyfern_wire::channel::{Changes, Presigned, Step};
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 use tallyfern_wire::{ConnectionId, Tag, frame};
 
 use crate::borrows::SignInParallelHandler;
 use crate::io::{Input, Node};
-use crate::parts::signatures::{Counterparty, MIN_SHARED_JOBS};
-
-const MIN_JOBS_A_THREAD: usize = 4;
-/// More cost CPU to wake, and gain little beside the part that stays on one thread.
-const MAX_THREADS: usize = 4;
-static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let pool = ThreadPoolBuilder::new().num_threads(cores.min(MAX_THREADS));
-    pool.thread_name(|_| "signer".into()).build().expect("threads can be started")
-});
+use crate::parts::signatures::Counterparty;
 
 impl SignInParallelHandler<'_> {
+    /// Begins on the first step for each channel, if the turn is a large one.
     pub fn examine_steps(&mut self, inputs: &[Input]) {
-        let mut steps = BTreeMap::new();
+        if !self.signatures.begin_turn(inputs.len()) {
+            return;
+        }
+        let mut seen = HashSet::default();
         for input in inputs {
-            if let Input::Frame { connection, bytes } = input {
-                for (tag, step) in self.steps_in(*connection, bytes) {
-                    steps.entry(tag).or_insert(step);
+            let Input::Frame { connection, bytes } = input else { continue };
+            for (tag, step) in self.steps_in(*connection, bytes) {
+                let is_signed = step.splits.is_some() || step.commitment.is_some();
+                if seen.insert(tag) && is_signed && self.channels.open(&tag).is_some() {
+                    self.signatures.examine_ahead(tag, &self.channels.seen(&tag).channel, *step);
                 }
             }
         }
-        let jobs = steps
-            .into_iter()
-            .filter_map(|(tag, step)| Some((tag, self.channels.open(&tag)?, step)));
-        let examined = share(jobs.collect(), |(tag, channel, step)| (tag, channel.examine(*step)));
-        self.signatures.keep_examined(examined);
     }
 
     fn steps_in(&self, connection: ConnectionId, bytes: &[u8]) -> Vec<(Tag, Box<Step>)> {
@@ -67,32 +56,47 @@ impl SignInParallelHandler<'_> {
         known.unwrap_or_else(|| self.channels.open(&tag).expect("it is open").examine(step))
     }
 
-    /// The proposal stands from now on, and is signed and sent when the turn ends.
+    /// For a step that waits for its reveal.
+    pub fn examine_meanwhile(&mut self, tag: Tag, step: &Step) {
+        self.signatures.examine_if_sharing(tag, &self.channels.seen(&tag).channel, step);
+    }
+
+    /// The proposal stands from now on, and is sent when the turn ends.
     pub fn plan_update(
         &mut self,
         tag: Tag,
         changes: Changes,
         to: Counterparty,
+        presigned: Option<Box<Presigned>>,
     ) -> Result<(), Violation> {
         self.channels.update(&tag).plan(changes)?;
-        self.signatures.add_plan(tag, to);
+        self.signatures.add_plan((tag, &self.channels.seen(&tag).channel), to, presigned);
         Ok(())
     }
 
-    pub fn sign_plans(&mut self) {
-        let plans = self.signatures.take_plans().into_iter();
-        let jobs = plans.filter_map(|(tag, to)| Some((tag, self.channels.open(&tag)?, to)));
-        let signed = share(jobs.collect(), |(tag, channel, to)| {
-            let presigned = match &to {
-                Counterparty::Phone(_, presigned) => presigned.as_deref(),
-                Counterparty::Relay(_) => None,
+    /// For the draft that the channel has just been given. It is sent when the turn ends.
+    pub fn sign_draft(&mut self, tag: Tag, to: ConnectionId) {
+        self.signatures.add_draft((tag, &self.channels.seen(&tag).channel), to);
+    }
+
+    /// Gives the sessions that have had a draft.
+    pub fn send_signed(&mut self) -> Vec<ConnectionId> {
+        let ((drafts, plans), mut drafted) = (self.signatures.take_all(), Vec::new());
+        for (tag, to, signing) in drafts {
+            if let Some((channel, session)) =
+                self.channels.open(&tag).zip(self.sessions.get_mut(&to))
+            {
+                session.tell(&ToPhone::Draft(Box::new(signing.finish(channel))));
+                drafted.push(to);
+            }
+        }
+        for (tag, to, signing) in plans {
+            let Some(plan) = self.channels.open(&tag).map(|it| signing.finish(it)) else {
+                continue;
             };
-            (tag, channel.sign_plan(presigned), to)
-        });
-        for (tag, plan, to) in signed {
             let step = Box::new(self.channels.update(&tag).adopt_plan(plan));
             match to {
-                Counterparty::Phone(connection, _) => {
+                Counterparty::Phone(connection) => {
                     if let Some(session) = self.sessions.get_mut(&connection) {
                         let signed = self.channels.open(&tag).filter(|_| step.commitment.is_some());
                         if let Some((state, hash)) = signed.map(Channel::hash_ahead) {
@@ -104,16 +108,6 @@ impl SignInParallelHandler<'_> {
                 Counterparty::Relay(relay) => self.peers.tell(relay, ToPeer::Step(tag, step)),
             }
         }
-    }
-}
-
-fn share<Job: Send, Done: Send>(
-    jobs: Vec<Job>,
-    work: impl Fn(Job) -> Done + Send + Sync,
-) -> Vec<Done> {
-    match jobs.len() < MIN_SHARED_JOBS {
-        true => jobs.into_iter().map(work).collect(),
-        false => POOL
-            .install(|| jobs.into_par_iter().with_min_len(MIN_JOBS_A_THREAD).map(work).collect()),
+        drafted
     }
 }

@@ -9,6 +9,7 @@ mod share;
 mod summons;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_admin::Money;
@@ -181,7 +182,7 @@ impl Channels {
 
     /// Its states and secrets, which `Channel` guards.
     pub fn update(&mut self, tag: &Tag) -> &mut Channel {
-        &mut self.edit(tag).channel
+        Arc::make_mut(&mut self.edit(tag).channel)
     }
 
     pub fn note_grant(&mut self, tag: &Tag) {

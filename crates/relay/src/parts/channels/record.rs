@@ -1,6 +1,8 @@
 //! The record of one channel, with a phone or with another relay.
 
-use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tallyfern_channel::Channel;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::upgrade::{self, Dropped};
@@ -13,7 +15,9 @@ use super::funding::Unconfirmed;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ChannelRecord {
     pub party: Party,
-    pub channel: Box<Channel>,
+    /// Shared with the threads that sign for it.
+    #[serde(serialize_with = "write_shared", deserialize_with = "read_shared")]
+    pub channel: Arc<Channel>,
     pub phase: Phase,
     pub signed_at: Height,
     /// The host's balance in state 0.
@@ -24,6 +28,14 @@ pub(crate) struct ChannelRecord {
     /// Its splice took coins of the phone's in, for no fee.
     #[serde(with = "upgrade::added_since_0_7")]
     pub is_free_deposit: bool,
+}
+
+fn write_shared<S: Serializer>(channel: &Arc<Channel>, out: S) -> Result<S::Ok, S::Error> {
+    Channel::serialize(channel, out)
+}
+
+fn read_shared<'de, D: Deserializer<'de>>(input: D) -> Result<Arc<Channel>, D::Error> {
+    Channel::deserialize(input).map(Arc::new)
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

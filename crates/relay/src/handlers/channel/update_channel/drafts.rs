@@ -48,9 +48,9 @@ impl UpdateChannelHandler<'_> {
 
     pub(super) fn send_draft(&mut self, connection: ConnectionId, tag: Tag, changes: Changes) {
         let hash = self.sessions[&connection].agenda().hash_ahead();
-        let step = self.channels.update(&tag).draft(changes, hash);
-        let step = step.expect("every part was checked against the channel's rules");
-        self.sessions[&connection].tell(&ToPhone::Draft(Box::new(step)));
+        let planned = self.channels.update(&tag).plan_draft(changes, hash);
+        planned.expect("every part was checked against the channel's rules");
+        self.sign_in_parallel().sign_draft(tag, connection);
     }
 
     /// The phone has said that it has signed nothing after `signed`.
@@ -127,6 +127,7 @@ impl UpdateChannelHandler<'_> {
             self.close_channel()
                 .force_close(tag, "its phone vanished in mid-claim, and the payment has expired");
         } else if self.awaits_reveal(channel) {
+            self.sign_in_parallel().examine_meanwhile(tag, &step);
             self.sessions[&connection].agenda_mut().keep_signature(step)?;
         } else {
             return Ok(Some(step));

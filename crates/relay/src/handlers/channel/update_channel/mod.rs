@@ -127,8 +127,8 @@ impl UpdateChannelHandler<'_> {
         if !may_bind || (may_draft && !(is_there && changes.claims.is_empty())) {
             self.send_draft(connection, tag, changes);
         } else {
-            let to = Counterparty::Phone(connection, presigned);
-            let planned = self.sign_in_parallel().plan_update(tag, changes, to);
+            let to = Counterparty::Phone(connection);
+            let planned = self.sign_in_parallel().plan_update(tag, changes, to, presigned);
             planned.expect("every part was checked against the channel's rules");
         }
         self.watch_claims().watch_claim_deadline(tag);

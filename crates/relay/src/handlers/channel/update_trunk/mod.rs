@@ -86,7 +86,7 @@ impl UpdateTrunkHandler<'_> {
             };
             let changes = self.peers.trunks_mut(relay)[&tag].take_wishes(is_awaited);
             let settled = changes.settled.clone();
-            self.sign_in_parallel().plan_update(tag, changes, Counterparty::Relay(relay))?;
+            self.sign_in_parallel().plan_update(tag, changes, Counterparty::Relay(relay), None)?;
             settled
                 .into_iter()
                 .for_each(|preimage| self.decide_payment().deliver_over(tag, preimage));
