@@ -9,6 +9,6 @@ A draft is now sent at the turn's end. What a session used to say after its draf
 
 Only a turn with 128 inputs, or one that has begun 32 proposals and drafts, shares its work. The prototype that always did so cost 5 to 8% more CPU.
 
-With one relay offered 1,500 payments a second, curves fell to about 4% of the deciding thread's time. In the storm on 0.8.0 they were 35% of it.
+With one relay offered 1,500 payments a second, curves fell to about 3% of the deciding thread's time. In the storm on 0.8.0 they were 35% of it.
 
 **Not built.** Signing after the commit has begun would need frames with holes in them. Decoding twice is 1% of that thread, so inputs are still bytes.

@@ -4,7 +4,9 @@
 //! a busy node sleeps through what arrives between two beats. Only while the logic needs much of its
 //! thread, or is stuck on a disk, does a second thread stand in and serve the sockets.
 
-use std::cell::RefCell;
+mod beat;
+
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
@@ -20,12 +22,16 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
 use tokio::task::yield_now;
 
+pub use self::beat::Beat;
+
 /// Tasks wait for a stuck logic as long as these two together, at most.
 const STUCK_AFTER: Duration = Duration::from_millis(75);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// The logic's share of a core at which the stand-in comes, and at which it leaves. Sockets cost about
 /// as much again.
-const BUSY_SHARES: (f32, f32) = (0.3, 0.2);
+const BUSY_SHARES: (f32, f32) = (0.4, 0.3);
+/// For a logic that takes its input by beats, the stand-in lets packets gather for this long.
+const NAP: Duration = Duration::from_millis(4);
 /// Each keeps memory of its own, and Tokio starts one whenever none is idle at that instant.
 const MAX_HELPER_THREADS: usize = 8;
 const TASKS_IN_A_PASS: u32 = 1024;
@@ -35,6 +41,8 @@ const PASSES: usize = 2;
 thread_local! {
     /// Set on a thread that is in `run`.
     static DOZER: RefCell<Option<Dozer>> = const { RefCell::new(None) };
+    /// Set on a stand-in.
+    static NAPS: Cell<bool> = const { Cell::new(false) };
 }
 
 struct Dozer {
@@ -46,6 +54,7 @@ struct Dozer {
 struct Alarm {
     thread: Thread,
     has_rung: AtomicBool,
+    has_dozed: AtomicBool,
     rung: Notify,
 }
 
@@ -63,15 +72,14 @@ pub fn run<F: Future>(logic: F) -> io::Result<F::Output> {
     builder.max_blocking_threads(MAX_HELPER_THREADS);
     let runtime =
         builder.enable_all().event_interval(TASKS_IN_A_PASS).on_thread_park(doze).build()?;
-    let (has_rung, rung) = Default::default();
-    let alarm = Arc::new(Alarm { thread: thread::current(), has_rung, rung });
+    let (has_rung, has_dozed, rung) = Default::default();
+    let alarm = Arc::new(Alarm { thread: thread::current(), has_rung, has_dozed, rung });
     DOZER.set(Some(Dozer { alarm: alarm.clone(), next_beat: None }));
     let (work, waker) = (Work::default(), Waker::from(alarm.clone()));
     let output = thread::scope(|scope| {
-        let ((_running, ended), shared) = (mpsc::channel(), (&runtime, &work));
-        thread::Builder::new().name("stand-in".into()).spawn_scoped(scope, move || {
-            stand_in(shared.0, shared.1, &ended);
-        })?;
+        let ((_running, ended), shared) = (mpsc::channel(), (&runtime, &work, &*alarm));
+        let helper = thread::Builder::new().name("stand-in".into());
+        let helper = helper.spawn_scoped(scope, move || stand_in(shared, &ended))?;
         let _in_runtime = runtime.enter();
         let mut logic = pin!(logic);
         loop {
@@ -80,6 +88,9 @@ pub fn run<F: Future>(logic: F) -> io::Result<F::Output> {
                 work.time(|| logic.as_mut().poll(&mut Context::from_waker(&waker)))
             {
                 return Ok(output);
+            }
+            if work.has_help.load(SeqCst) {
+                helper.thread().unpark();
             }
             runtime.block_on(async {
                 alarm.rung.notified().await;
@@ -98,6 +109,9 @@ pub fn run<F: Future>(logic: F) -> io::Result<F::Output> {
 
 /// Every task waits. Unlike the runtime's own sleep, this one does not end when a socket is ready.
 fn doze() {
+    if NAPS.get() {
+        return thread::park_timeout(NAP);
+    }
     let beat = DOZER.with_borrow(|dozer| {
         dozer.as_ref().and_then(|it| Some((it.alarm.clone(), it.next_beat.clone()?)))
     });
@@ -114,18 +128,26 @@ fn doze() {
 }
 
 fn set_next_beat(beat: Option<(Instant, Waker)>) {
-    DOZER.with_borrow_mut(|dozer| dozer.as_mut().map(|it| it.next_beat = beat));
+    DOZER.with_borrow_mut(|dozer| {
+        if let Some(dozer) = dozer {
+            dozer.alarm.has_dozed.store(true, SeqCst);
+            dozer.next_beat = beat;
+        }
+    });
 }
 
 /// The CPU time that the logic has used since the last look, and since when it is running now.
 ///
 /// Time on the clock would call the stand-in whenever the machine is short of cores.
 #[derive(Default)]
-struct Work(Mutex<(Duration, Option<Instant>)>);
+struct Work {
+    times: Mutex<(Duration, Option<Instant>)>,
+    has_help: AtomicBool,
+}
 
 impl Work {
     fn times(&self) -> MutexGuard<'_, (Duration, Option<Instant>)> {
-        self.0.lock().expect("no holder panics")
+        self.times.lock().expect("no holder panics")
     }
 
     fn time<T>(&self, work: impl FnOnce() -> T) -> T {
@@ -147,9 +169,11 @@ impl Work {
 }
 
 /// The runtime's tasks are run by whichever thread has entered it first.
-fn stand_in(runtime: &Runtime, work: &Work, ended: &mpsc::Receiver<()>) {
+fn stand_in((runtime, work, alarm): (&Runtime, &Work, &Alarm), ended: &mpsc::Receiver<()>) {
     while ended.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout) {
         if work.needs_help(BUSY_SHARES.0) {
+            NAPS.set(alarm.has_dozed.load(SeqCst));
+            work.has_help.store(true, SeqCst);
             runtime.block_on(async {
                 loop {
                     tokio::time::sleep(LOOK_EVERY).await;
@@ -158,42 +182,8 @@ fn stand_in(runtime: &Runtime, work: &Work, ended: &mpsc::Receiver<()>) {
                     }
                 }
             });
+            work.has_help.store(false, SeqCst);
         }
-    }
-}
-
-/// Paces work that costs much the same however much it carries.
-pub struct Beat {
-    interval: Duration,
-    next: Instant,
-}
-
-impl Beat {
-    /// After a quiet spell this many more may come without waiting.
-    const SPARE: u32 = 4;
-
-    pub fn new(interval: Duration) -> Self {
-        Self { interval, next: Instant::now() }
-    }
-
-    pub fn is_due(&self) -> bool {
-        self.next <= Instant::now()
-    }
-
-    pub fn take(&mut self) {
-        self.next = self.next.max(Instant::now() - Self::SPARE * self.interval) + self.interval;
-    }
-
-    /// Serves sockets and timers meanwhile.
-    pub async fn due_awake(&self) {
-        if !self.is_due() {
-            tokio::time::sleep_until(self.next.into()).await;
-        }
-    }
-
-    /// See [`doze_until`].
-    pub async fn due_asleep(&self) {
-        doze_until(self.next).await;
     }
 }
 
