@@ -42,7 +42,9 @@ def script(program: Path, shape: str, more: str) -> list[Line]:
         lines = generate(program, options, 20)
         naps = zip((0, *NAP_MS), ("wake", "sleep", "wake"), strict=True)
         events = [it for it in lines[1:-1] if it.get("phone") != MERCHANT]
-        return with_events(lines, [{"t": t, "op": op, "phone": MERCHANT} for t, op in naps] + events)
+        return with_events(
+            lines, [{"t": t, "op": op, "phone": MERCHANT} for t, op in naps] + events
+        )
     count = int(shape.removeprefix("outbox-"))
     lines = generate(program, f"--phones 100 --rate 1 --held 0 {more}", 14 + count // 500)
     lines[0]["world"].update(phones=100, phone_balance=10_000_000)
