@@ -181,12 +181,23 @@ impl Switchboard {
     /// As `dial`, but a round trip sooner, and a lost packet costs little. The servers must
     /// `listen_for_phones`. It sends no keep-alives.
     pub fn dial_by_datagram(&self, dial: Dial, outlook: Outlook) -> ConnectionId {
+        self.dial_with_annex(dial, None, outlook)
+    }
+
+    /// The same, but the listener's owner gets `long` in place of the dial's hello, if that reaches it
+    /// in time. That takes a fast link, the first address, and at most [`datagram::MAX_ANNEX_BYTES`].
+    pub fn dial_with_annex(
+        &self,
+        dial: Dial,
+        long: Option<Vec<u8>>,
+        outlook: Outlook,
+    ) -> ConnectionId {
         if dial.hello.len() > MAX_FIRST_HELLO_BYTES {
             return self.dial(dial);
         }
         let connection = self.register(dial.limits, None);
         let id = connection.id;
-        self.0.runtime.spawn(datagram::call(connection, Box::new(dial), outlook));
+        self.0.runtime.spawn(datagram::call(connection, Box::new(dial), long, outlook));
         id
     }
 

@@ -76,9 +76,13 @@ impl Effects {
         own_key: Arc<DhKey>,
         hello: &Hello,
     ) {
-        let (addresses, peer_key, hello) =
+        let (addresses, peer_key, bytes) =
             (relay.addresses.clone(), relay.link_key, codec::encode(hello));
-        self.output(Output::Dial { link, addresses, own_key, peer_key, hello });
+        let (hello, long_hello) = match hello.stand_in(bytes.len()) {
+            Some(short) => (short, Some(bytes)),
+            None => (bytes, None),
+        };
+        self.output(Output::Dial { link, addresses, own_key, peer_key, hello, long_hello });
     }
 
     /// The tower's greeting brings its directory, if that is later than `known`.
@@ -91,7 +95,7 @@ impl Effects {
     ) {
         let (addresses, peer_key, hello) =
             (vec![tower.address.clone()], tower.link_key, codec::encode(&known.serial));
-        self.output(Output::Dial { link, addresses, own_key, peer_key, hello });
+        self.output(Output::Dial { link, addresses, own_key, peer_key, hello, long_hello: None });
     }
 
     pub fn emit(&mut self, event: Event) {

@@ -27,7 +27,9 @@ pub const HAS_CHANNEL: &str = "this phone has a channel with the relay already";
 
 /// A longer hello does not fit the first datagram.
 pub const MAX_QUICK_HELLO_BYTES: usize = 1090;
-pub const MAX_EARLY_OFFERS: usize = 4;
+/// A hello with more offers than fit that goes in pieces, and may not arrive.
+pub const MAX_LONG_HELLO_BYTES: usize = 7000;
+pub const MAX_EARLY_OFFERS: usize = 16;
 /// Their answer takes 6 s on the narrowest link.
 pub const MAX_WAIVERS: usize = 64;
 /// Room for a push service's token that is sealed to the gateway.
@@ -56,8 +58,21 @@ pub struct Hello {
     pub backup_start: Option<BackupStart>,
     pub offers: Vec<EarlyOffer>,
     pub presigned: Option<Box<Presigned>>,
+    /// It stands in for a long hello, which has offers.
+    pub lacks_offers: bool,
     /// All that the phone has.
     pub features: Features,
+}
+
+impl Hello {
+    /// What the handshake itself carries, if this is too long for that.
+    pub fn stand_in(&self, encoded_bytes: usize) -> Option<Vec<u8>> {
+        (encoded_bytes > MAX_QUICK_HELLO_BYTES).then(|| {
+            let (offers, presigned, lookups) = (Vec::new(), None, self.lookups.clone());
+            let short = Self { offers, presigned, lookups, lacks_offers: true, ..*self };
+            crate::codec::encode(&short)
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -324,6 +339,8 @@ pub enum ToPhone {
     /// In a greeting, if the relay's replicas agree on the day: its Unix time in seconds. It only
     /// dates the history.
     Date(u64),
+    /// In a greeting: only the hello that `lacks_offers` has come, so all must be made again.
+    OffersMissed,
 }
 
 /// How much of a sale the letters are that a payee names together.

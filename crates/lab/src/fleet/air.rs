@@ -66,8 +66,8 @@ struct Socket {
 }
 
 enum Step {
-    /// With the round trip that the wallet remembers.
-    Dial(LinkKey, Box<Dial>, Outlook),
+    /// With its long hello, and the round trip that the wallet remembers.
+    Dial(LinkKey, Box<Dial>, Option<Vec<u8>>, Outlook),
     Send(LinkKey, Vec<u8>),
     Close(LinkKey),
     /// As `Close`, but a hello that is under way reaches the server first.
@@ -211,8 +211,9 @@ impl Air {
         let is_frame = matches!(output, Output::Dial { .. } | Output::Send { .. });
         let is_last = is_frame && radio.count_frame();
         match output {
-            Output::Dial { link, addresses, own_key, peer_key, hello } => {
-                let bytes = first_hello_bytes(hello.len(), outlook) * addresses.len();
+            Output::Dial { link, addresses, own_key, peer_key, hello, long_hello } => {
+                let bytes = first_hello_bytes(hello.len(), outlook) * addresses.len()
+                    + long_hello.as_ref().map_or(0, Vec::len);
                 let (connecting, down) = match hello.len() > MAX_FIRST_HELLO_BYTES {
                     true => (coverage.round_trip(), Window::default()),
                     false => {
@@ -228,7 +229,7 @@ impl Air {
                 self.sockets.insert((stay, link), Socket::default());
                 let addresses = addresses.into_iter().map(|it| through(radio.pipe, it)).collect();
                 let dial = Dial { addresses, own_key, peer_key, hello, limits: Limits::phones() };
-                self.schedule(due, Step::Dial((stay, link), Box::new(dial), outlook));
+                self.schedule(due, Step::Dial((stay, link), Box::new(dial), long_hello, outlook));
             }
             Output::Send { link, bytes } => self.send(phone, link, bytes),
             Output::Close { link } => {
@@ -300,9 +301,9 @@ impl Air {
     pub fn step(&mut self) -> Option<Arrival> {
         let ((due, _), step) = self.steps.pop_first()?;
         match step {
-            Step::Dial(key, dial, outlook) => {
+            Step::Dial(key, dial, long_hello, outlook) => {
                 let socket = self.sockets.get_mut(&key)?;
-                let connection = self.switchboard.dial_by_datagram(*dial, outlook);
+                let connection = self.switchboard.dial_with_annex(*dial, long_hello, outlook);
                 socket.connection = Some(connection);
                 self.owners.insert(connection, key);
             }

@@ -16,12 +16,14 @@ const HEADER_BYTES: usize = PREAMBLE.len() + 1;
 const HELLO: u8 = 13;
 const WELCOME: u8 = 14;
 const SEALED: u8 = 15;
+const PIECE: u8 = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Datagram<'a> {
     Notice(Notice, Id),
     Hello(Hello<'a>),
     Sealed(Sealed<'a>),
+    Piece(Piece<'a>),
 }
 
 /// Not authenticated, like a TCP reset. Only someone who has seen the id can forge one.
@@ -65,6 +67,15 @@ pub struct Sealed<'a> {
     pub number: u32,
     /// A [`Packet`], as a Noise transport message.
     pub message: &'a [u8],
+}
+
+/// A part of a long hello, which is sealed as a whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Piece<'a> {
+    pub id: Id,
+    pub place: u8,
+    pub count: u8,
+    pub bytes: &'a [u8],
 }
 
 /// A piece of the stream, and what the sender has of the other one. Times are milliseconds, and wrap.
@@ -131,10 +142,15 @@ impl Sealed<'_> {
     pub const WELCOME_BYTES: usize = 1 + size_of::<Message2>();
 }
 
+impl Piece<'_> {
+    pub const OVERHEAD_BYTES: usize = HEADER_BYTES + size_of::<Id>() + 2;
+}
+
 impl<'a> Datagram<'a> {
     pub fn id(&self) -> Id {
         match self {
             Self::Notice(_, id) | Self::Sealed(Sealed { id, .. }) => *id,
+            Self::Piece(piece) => piece.id,
             Self::Hello(hello) => hello.id(),
         }
     }
@@ -150,6 +166,10 @@ impl<'a> Datagram<'a> {
         }
         let (&id, rest) = rest.split_first_chunk()?;
         let (welcome, rest) = match kind {
+            PIECE => {
+                let (&[place, count], bytes) = rest.split_first_chunk()?;
+                return Some(Self::Piece(Piece { id, place, count, bytes }));
+            }
             SEALED => (None, rest),
             WELCOME => {
                 let (&mark, rest) = rest.split_first()?;
@@ -184,6 +204,12 @@ impl<'a> Datagram<'a> {
                 out.put_u16(message.len().try_into().expect("a Noise message is short"));
                 out.put_slice(message);
                 out.put_bytes(0, padding_bytes);
+            }
+            Self::Piece(Piece { id, place, count, bytes }) => {
+                out.put_u8(PIECE);
+                out.put_slice(&id);
+                out.put_slice(&[place, count]);
+                out.put_slice(bytes);
             }
             Self::Sealed(Sealed { id, welcome, number, message }) => {
                 out.reserve(Sealed::OVERHEAD_BYTES + Sealed::WELCOME_BYTES + message.len());

@@ -296,7 +296,9 @@ impl Phone {
         let me = self.me();
         let find = |link| self.links.iter().find(|(_, it)| **it == link).map(|(id, _)| *id);
         match output {
-            Output::Dial { link, addresses, own_key, hello, .. } => {
+            Output::Dial { link, addresses, own_key, hello, long_hello, .. } => {
+                let long_hello = long_hello.filter(|_| !env.chance(env.weather.phone_breaks));
+                let hello = long_hello.unwrap_or(hello);
                 self.links
                     .insert(env.dial(me, Dial::new(&addresses, own_key.public(), hello)), link);
                 self.count_frame();

@@ -8,6 +8,7 @@ mod drafts;
 mod hellos;
 mod large_turns;
 mod offers;
+mod outboxes;
 mod releases;
 mod room;
 mod scene;

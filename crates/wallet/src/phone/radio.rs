@@ -63,13 +63,15 @@ impl Radio {
 
     pub fn carry_out(&mut self, output: Output, wallet: &Wallet) {
         match output {
-            Output::Dial { link, addresses, own_key, peer_key, hello } => {
+            Output::Dial { link, addresses, own_key, peer_key, hello, long_hello } => {
                 tracing::trace!(?link, ?addresses, "dialling");
                 let dial = Dial { addresses, own_key, peer_key, hello, limits: Limits::phones() };
                 let relay = wallet.parts.directory.relay_with_key(&peer_key);
                 let relay = relay.filter(|_| !wallet.parts.directory_lookup.has_link(link));
                 let link = Link { id: link, relay, is_answered: false };
-                self.links.insert(self.switchboard.dial_by_datagram(dial, wallet.outlook()), link);
+                let connection =
+                    self.switchboard.dial_with_annex(dial, long_hello, wallet.outlook());
+                self.links.insert(connection, link);
             }
             Output::Send { link, bytes } => {
                 tracing::trace!(?link, bytes = bytes.len(), "sending");

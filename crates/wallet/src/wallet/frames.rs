@@ -79,10 +79,7 @@ impl Wallet {
             ToPhone::Deliveries(all) => self.parts.end_payment().on_deliveries(all),
             ToPhone::Verdict(hash, verdict) => self.on_verdict(hash, verdict),
             ToPhone::Revealed(preimage) => self.parts.end_claim().on_revealed(&preimage),
-            ToPhone::Unclaimed(hash) => {
-                let has_all_pages = self.parts.diary.has_all_pages();
-                self.parts.ask_outcomes().on_unclaimed(&hash, has_all_pages)
-            }
+            ToPhone::Unclaimed(hash) => self.on_unclaimed(&hash),
             ToPhone::LockedLetter(hash, letter) => {
                 self.parts.claim_after_close().on_locked_letter(hash, letter.as_deref())
             }
@@ -152,6 +149,7 @@ impl Wallet {
                 return self.parts.link.talk().lookups.set_version(bucket, version);
             }
             ToPhone::LookAgain(hash) => drop(self.parts.link.talk().offers.forget(&hash)),
+            ToPhone::OffersMissed => self.parts.link.talk().offers.forget_all(),
             ToPhone::MoveStored => self.parts.announce_move().on_move_stored(),
             ToPhone::Letter(letter) => return self.parts.claim_letters().on_letter(&letter),
             ToPhone::MoreLetters(more) => self.parts.link.talk().inbox.expect_more(more),
@@ -172,6 +170,11 @@ impl Wallet {
     pub(super) fn retry_verdicts(&mut self) {
         let put_off = self.parts.link.session_mut().map(|it| it.inquiries.take_put_off_verdicts());
         put_off.into_iter().flatten().for_each(|(hash, verdict)| self.on_verdict(hash, verdict));
+    }
+
+    fn on_unclaimed(&mut self, hash: &PaymentHash) {
+        let has_all_pages = self.parts.diary.has_all_pages();
+        self.parts.ask_outcomes().on_unclaimed(hash, has_all_pages)
     }
 
     fn on_verdict(&mut self, hash: PaymentHash, verdict: Verdict) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use tallyfern_net::datagram::{
-    Courier, Datagram, Hello, Kind, MAX_DATAGRAM_BYTES, Notice, Outlook, Packet, Sealed, Way,
+    Courier, Datagram, Hello, Kind, MAX_DATAGRAM_BYTES, Notice, Outlook, Packet, Piece, Sealed, Way,
 };
 use tallyfern_wire::codec;
 
@@ -22,7 +22,8 @@ pub fn datagram(dice: &mut Dice) -> Option<()> {
     let notice =
         Datagram::Notice(dice.of([Enlist, Renew, Receipt, TakenOver, Gone, Server]), [1; 8]);
     let welcome = Datagram::Sealed(Sealed { welcome: Some((1, &[4; 48])), ..sealed });
-    let valid = dice.of([notice, Datagram::Hello(HELLO), Datagram::Sealed(sealed), welcome]);
+    let piece = Datagram::Piece(Piece { id: [1; 8], place: 0, count: 2, bytes: &[5; 30] });
+    let valid = dice.of([notice, piece, Datagram::Hello(HELLO), Datagram::Sealed(sealed), welcome]);
     let bytes = spoiled(valid.to_bytes(), dice);
     let datagram = Datagram::read(&bytes)?;
     let again = datagram.to_bytes();

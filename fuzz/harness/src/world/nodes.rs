@@ -173,7 +173,8 @@ impl World {
         let mut is_busy = turn.wake_at_ms.is_some_and(|at_ms| at_ms <= self.disks.now_ms);
         for output in turn.outputs {
             match output {
-                wallet::Output::Dial { link, own_key, peer_key, hello, .. } => {
+                wallet::Output::Dial { link, own_key, peer_key, hello, long_hello, .. } => {
+                    let hello = long_hello.unwrap_or(hello);
                     let to = Who::with_key(&peer_key).expect("it dials by the directory");
                     self.network.dial((who, own_key.public()), link, to, hello);
                 }

@@ -96,7 +96,7 @@ impl Session {
     /// Letters and their releases carry over a splice. Offers are made again.
     pub fn switch_channel(&mut self) {
         self.stage = Stage::Trading;
-        self.offers.switch_channel();
+        self.offers.forget_all();
         self.answers.switch_channel();
         self.drafts = Drafts::default();
         self.application.switch_channel();

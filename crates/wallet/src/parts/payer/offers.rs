@@ -10,6 +10,9 @@ use crate::invariants::{Broken, holds};
 use crate::parts::payer::OutgoingPayments;
 use crate::parts::payer::pace::Pace;
 
+/// No more fit a hello of one datagram.
+pub(crate) const QUICK_OFFERS: usize = 3;
+
 #[derive(Default)]
 pub(crate) struct Offers {
     /// Offered in this session, and not yet in a complete update.
@@ -73,6 +76,14 @@ impl Offers {
         self.fresh += 1;
     }
 
+    /// Those of a long hello show how wide the link is. A short one is no longer for them than its padding.
+    pub fn adopt(&mut self, hashes: Vec<PaymentHash>) {
+        if hashes.len() > QUICK_OFFERS {
+            self.pace.on_dial(hashes.len());
+        }
+        hashes.into_iter().for_each(|hash| self.make(hash));
+    }
+
     /// Tells whether it stood.
     pub fn forget(&mut self, hash: &PaymentHash) -> bool {
         self.standing.remove(hash)
@@ -106,9 +117,10 @@ impl Offers {
         }
     }
 
-    /// They are made again in the spliced channel.
-    pub fn switch_channel(&mut self) {
+    /// They are made again.
+    pub fn forget_all(&mut self) {
         self.standing.clear();
+        self.pace.on_dial(0);
     }
 
     pub fn note_told(&mut self, hash: PaymentHash) {

@@ -20,6 +20,8 @@ pub(crate) struct Pace {
     /// `None` until a batch has been timed.
     offers: Option<usize>,
     timed: Option<Batch>,
+    /// The offers that the dial has carried.
+    early: usize,
 }
 
 struct Batch {
@@ -33,9 +35,15 @@ impl Pace {
     /// batch until it was overdue, and its direct copies would then jam the link.
     pub fn most(&self, dial_took_ms: u64, has_letters: bool, is_updating: bool) -> usize {
         let first = if has_letters { LEAST_OFFERS } else { FIRST_OFFERS };
-        let most = self.offers.unwrap_or_else(|| in_a_batch(DIAL_OFFERS, dial_took_ms).max(first));
+        let most = self
+            .offers
+            .unwrap_or_else(|| in_a_batch(DIAL_OFFERS + self.early, dial_took_ms).max(first));
         let gives_way = (has_letters || is_updating) && most < WIDE_OFFERS;
         if gives_way && dial_took_ms >= NARROW_DIAL_MS { most / BESIDE_LETTERS } else { most }
+    }
+
+    pub fn on_dial(&mut self, offers: usize) {
+        self.early = offers;
     }
 
     /// `offers` have just left. Tells whether the batch is to be timed, by a ping behind it.

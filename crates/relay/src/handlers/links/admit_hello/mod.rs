@@ -123,7 +123,9 @@ impl AdmitHelloHandler<'_> {
             self.effects.close(connection);
             return None;
         }
-        let taken = LastHello::new(&hello, takeover_token(&phone, bytes));
+        let stand_in = hello.stand_in(bytes.len());
+        let token = takeover_token(&phone, stand_in.as_deref().unwrap_or(bytes));
+        let taken = LastHello::new(&hello, token);
         self.members.on_hello_taken(phone, taken);
         Some((hello, taken))
     }

@@ -59,6 +59,9 @@ impl GreetPhoneHandler<'_> {
             steps.iter().for_each(|message| self.sessions[&connection].tell(message));
             self.claim_letters().show_mailbox(connection);
             self.sessions[&connection].agenda_mut().set_presigned(hello.presigned);
+            if hello.lacks_offers {
+                self.sessions[&connection].tell(&ToPhone::OffersMissed);
+            }
             hello.offers.into_iter().try_for_each(|it| self.on_early_offer(connection, it))?;
         }
         Ok(())

@@ -2,12 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use tallyfern_wire::phone::{EarlyOffer, Hello, MAX_EARLY_OFFERS, MAX_QUICK_HELLO_BYTES};
+use tallyfern_wire::limits::SLOW_LINK_MS;
+use tallyfern_wire::phone::{
+    EarlyOffer, Hello, MAX_EARLY_OFFERS, MAX_LONG_HELLO_BYTES, MAX_QUICK_HELLO_BYTES,
+};
 use tallyfern_wire::{Height, PaymentHash, codec};
 
 use crate::borrows::OfferPaymentHandler;
 use crate::parts::payer::early::LastHeight;
 use crate::parts::payer::lookups::Lookups;
+use crate::parts::payer::offers::QUICK_OFFERS;
 use crate::records::clocks::Elapsed;
 use crate::records::outgoing::Expiry;
 use crate::timing::HEIGHT_KEPT_MS;
@@ -17,6 +21,8 @@ use crate::timing::HEIGHT_KEPT_MS;
 const LIFE_TO_GUESS: Height = 8;
 /// A newer height is worth a write when a guess from the stored one is this far out.
 const DRIFT_BLOCKS: Height = 2;
+/// A guess of the update that also ends a few holds.
+const PRESIGNED_BYTES: usize = 250;
 
 impl OfferPaymentHandler<'_> {
     pub fn remember_height(&mut self) {
@@ -38,7 +44,6 @@ impl OfferPaymentHandler<'_> {
         }
     }
 
-    /// All that is queued, or nothing: the rest would wait a round trip longer for those that went.
     pub fn offer_early(&mut self, hello: &mut Hello) {
         if self.add_early_offers(hello).is_none() {
             (hello.offers, hello.presigned) = (Vec::new(), None);
@@ -50,7 +55,9 @@ impl OfferPaymentHandler<'_> {
     /// The hello's offers stand in the session that it has begun.
     pub fn adopt_early_offers(&mut self) {
         let hashes = self.offered_early.replace(Vec::new());
-        hashes.into_iter().for_each(|hash| self.link.talk().offers.make(hash));
+        if !hashes.is_empty() {
+            self.link.talk().offers.adopt(hashes);
+        }
     }
 
     fn add_early_offers(&mut self, hello: &mut Hello) -> Option<()> {
@@ -58,21 +65,41 @@ impl OfferPaymentHandler<'_> {
         let home = self.channels.usable_home().filter(|_| hello.question.is_some())?;
         (home.channel.is_at_rest() && self.funds.wish.is_none() && !self.reorgs().is_unfunded())
             .then_some(())?;
-        let chosen = self.payments().offerable(home, &BTreeSet::new());
-        (1..=MAX_EARLY_OFFERS).contains(&chosen.len()).then_some(())?;
+        let mut chosen = self.payments().offerable(home, &BTreeSet::new());
+        let most_bytes = if self.may_send_long_hello() {
+            chosen.truncate(MAX_EARLY_OFFERS);
+            MAX_LONG_HELLO_BYTES
+        } else {
+            // On a narrow link the rest could not follow at once, and would wait for those that went.
+            (chosen.len() <= QUICK_OFFERS).then_some(MAX_QUICK_HELLO_BYTES)?
+        };
         let terms: Option<Vec<_>> = chosen.iter().map(|hash| self.early_terms(hash)).collect();
+        let mut bytes = codec::encode(hello).len();
         for (&hash, (height, guess)) in chosen.iter().zip(terms?) {
             let offer = self.make_offer(hash, height, &Lookups::default()).ok()?;
-            hello.offers.push(EarlyOffer { offer, guess });
+            let early = EarlyOffer { offer, guess };
+            bytes += codec::encode(&early).len();
+            if bytes + PRESIGNED_BYTES > MAX_LONG_HELLO_BYTES {
+                break;
+            }
+            hello.offers.push(early);
         }
-        hello.presigned =
-            self.payments().presigned_with(&chosen.into_iter().collect(), true).map(Box::new);
-        let fits = |hello: &Hello| codec::encode(hello).len() <= MAX_QUICK_HELLO_BYTES;
+        let offered = BTreeSet::from_iter(hello.offers.iter().map(|it| it.offer.face.hash));
+        offered.first()?;
+        hello.presigned = self.payments().presigned_with(&offered, true).map(Box::new);
+        let fits = |hello: &Hello| codec::encode(hello).len() <= most_bytes;
         // Without the guess they take a round trip more, but still wait for no claim.
         if !fits(hello) {
             hello.presigned = None;
         }
         fits(hello).then_some(())
+    }
+
+    /// The link may have become narrow since it was measured, so only a first dial risks the bytes.
+    fn may_send_long_hello(&self) -> bool {
+        self.link.failures() == 0
+            && !self.link.seemed_narrow()
+            && self.link_history.round_trip_ms() < SLOW_LINK_MS
     }
 
     /// The height to count the expiry from, and the same if the relay is to check it.

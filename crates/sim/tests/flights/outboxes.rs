@@ -1,0 +1,76 @@
+//! An outbox that goes with the hello, alone and beside letters.
+
+use tallyfern_sim::{Action, Party, Shape, World};
+use tallyfern_wallet::Event;
+use tallyfern_wire::codec;
+use tallyfern_wire::phone::{Hello, MAX_EARLY_OFFERS, MAX_QUICK_HELLO_BYTES};
+
+use crate::hellos::record_hellos;
+use crate::scene::*;
+
+const RTT_MS: u64 = 400;
+const HERO: usize = PAYEE;
+const OTHER: usize = PAYER;
+
+fn before_a_wake(rtt_ms: u64, queued: usize, letters: usize) -> World {
+    let mut world = new_world(Shape { phone_rtt_ms: rtt_ms, ..shape() });
+    (0..letters).for_each(|_| _ = world.pay(OTHER, HERO, AMOUNT, DAY).unwrap());
+    visit(&mut world, OTHER);
+    (0..queued).for_each(|_| _ = world.pay(HERO, OTHER, 100, DAY).unwrap());
+    world
+}
+
+/// Wakes the phone. Gives the round trips until each payment is saved, and until each is received.
+fn round_trips(world: &mut World) -> [Vec<u64>; 2] {
+    let down = Heard::between(world, DOWN);
+    visit(world, HERO);
+    let hello_ms = down.times(is_welcome)[0] - RTT_MS / 2;
+    let of = |is_it: fn(&Event) -> bool| {
+        let own = world.env.history.events.iter().filter(|it| it.party == Party::Phone(HERO));
+        Vec::from_iter(own.filter(|it| is_it(&it.what)).map(|it| (it.at_ms - hello_ms) / RTT_MS))
+    };
+    [of(|it| matches!(it, Event::Saved { .. })), of(|it| matches!(it, Event::Received { .. }))]
+}
+
+#[test]
+fn a_usual_outbox_is_saved_in_two_round_trips_whether_or_not_letters_wait() {
+    for queued in [1, 4, MAX_EARLY_OFFERS] {
+        for letters in [0, 1, 5] {
+            let mut world = before_a_wake(RTT_MS, queued, letters);
+            let [saved, received] = round_trips(&mut world);
+            assert_eq!(saved, vec![2; queued], "{letters} letters");
+            assert_eq!(received, vec![PAID_IN; letters], "{queued} queued");
+        }
+    }
+}
+
+const PAID_IN: u64 = 4;
+
+#[test]
+fn the_rest_of_a_longer_outbox_follows_a_round_trip_later() {
+    let [saved, _] = round_trips(&mut before_a_wake(RTT_MS, 60, 0));
+    assert_eq!(saved, [vec![2; MAX_EARLY_OFFERS], vec![3; 60 - MAX_EARLY_OFFERS]].concat());
+}
+
+#[test]
+fn on_a_slow_link_a_hello_stays_in_one_datagram() {
+    let mut world = before_a_wake(2000, 8, 0);
+    let hellos = record_hellos(&mut world, true);
+    visit(&mut world, HERO);
+    assert_eq!(shown!(world, HERO, Saved), 8);
+    assert!(hellos.borrow()[0].len() <= MAX_QUICK_HELLO_BYTES);
+}
+
+#[test]
+fn an_outbox_whose_long_hello_is_lost_is_offered_again_and_delays_no_letter() {
+    let mut world = before_a_wake(RTT_MS, 8, 2);
+    world.tap(|frame, _| {
+        let hello = codec::decode::<Hello>(&frame.bytes).ok().filter(|_| frame.is_hello);
+        if let Some(short) = hello.and_then(|it| it.stand_in(frame.bytes.len())) {
+            frame.bytes = short;
+        }
+        Action::Pass
+    });
+    assert_eq!(round_trips(&mut world), [vec![4; 8], vec![PAID_IN; 2]]);
+    finish_with_no_close(&mut world);
+}
