@@ -1,6 +1,7 @@
 //! Hellos, offers that ride on them, releases and drafts (R21, R26, R27).
 
 mod clocks;
+mod commits;
 #[path = "../common/mod.rs"]
 mod common;
 mod cuts;

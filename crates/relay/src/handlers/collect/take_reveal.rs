@@ -52,6 +52,8 @@ impl TakeRevealHandler<'_> {
             self.peers.outbox_mut(origin).push(Errand::Claimed, face);
         }
         if let Some(session) = self.sessions.touch_phone(&payee) {
+            // A leader that lacked the preimage would close over a claim that its phone has shown.
+            session.await_commit();
             session.letters_mut().forget(face);
             verdict.inspect(|&verdict| session.tell(&ToPhone::Verdict(hash, verdict)));
         }

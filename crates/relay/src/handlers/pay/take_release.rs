@@ -13,10 +13,6 @@ use crate::plan::Size;
 impl TakeReleaseHandler<'_> {
     pub fn on_release(&mut self, relay: RelayId, Release { hash, token }: Release) {
         let is_its_own = self.payments.get(&hash).is_some_and(|it| it.release_hash == token.hash());
-        if is_its_own && self.has_lost_its_lock(relay, &hash) {
-            // A relay asks for a lock only while no claim lock stands, so it has given the last up (R2).
-            self.decide_payment().on_attempt_failed(hash);
-        }
         let Some(face) = self.releasable(relay, &hash).filter(|_| is_its_own) else {
             // A lock may have kept the letter when its relay heard of the refund.
             self.decide_payment().withdraw_if_refunded(relay, hash);

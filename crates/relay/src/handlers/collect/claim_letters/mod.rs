@@ -151,8 +151,12 @@ impl ClaimLettersHandler<'_> {
             let usual_ms = self.usual_lock_ms();
             for (Face { hash, .. }, token, origin, _) in due {
                 let link = self.peers.link_to(origin).expect("only releases that can go are due");
-                self.sessions[&connection].letters_mut().on_sent(hash, link, usual_ms, now_ms);
-                self.peers.tell(origin, ToPeer::Release(Release { hash, token }));
+                let release = Release { hash, token };
+                match self.sessions[&connection].letters_mut().on_sent(hash, link, usual_ms, now_ms)
+                {
+                    true => self.peers.pass_on(origin, ToPeer::Release(release)),
+                    false => self.peers.release_again(origin, release),
+                }
             }
             self.sessions[&connection].letters_mut().on_looked_over(blocked, now_ms);
             if blocked.is_some_and(|amount| !self.utxos.can_spare(amount.saturating_mul(4))) {
@@ -174,7 +178,7 @@ impl ClaimLettersHandler<'_> {
             let first = self.mail.get((session.phone(), hash));
             let Some((first, token)) = first.zip(session.shown().token(&hash)) else { continue };
             for twin in self.mail.twins_of(first) {
-                self.peers.tell(twin.origin, ToPeer::Release(Release { hash, token }));
+                self.peers.release_again(twin.origin, Release { hash, token });
             }
         }
     }

@@ -275,7 +275,11 @@ impl KeepMailboxHandler<'_> {
                 self.gauges.on_verdict(connection, hash, self.context.now_ms);
             }
             if let Some((verdict, session)) = untold.zip(self.sessions.touch_phone(&payee)) {
-                session.tell(&ToPhone::Verdict(hash, verdict));
+                // Another relay has committed it, and tells a new leader again.
+                match verdict == Verdict::Delivered && origin != self.settings.id {
+                    true => session.pass_on(&ToPhone::Verdict(hash, verdict)),
+                    false => session.tell(&ToPhone::Verdict(hash, verdict)),
+                }
             }
         }
     }
