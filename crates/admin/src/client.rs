@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use http_body_util::{BodyExt, Full, Limited};
+use hyper::Method;
 use hyper::body::Bytes;
 use hyper::header::{AUTHORIZATION, HOST};
 use hyper_util::rt::TokioIo;
@@ -15,7 +16,7 @@ use tallyfern_wire::Reference;
 use tallyfern_wire::config::read_toml;
 use tallyfern_wire::crypto::Secret;
 
-use crate::server::NODE_TIMEOUT;
+use crate::server::{CHECK_DIRECTORY, NODE_TIMEOUT};
 use crate::{Books, Status, Trace};
 
 const TIMEOUT: Duration = NODE_TIMEOUT.saturating_add(Duration::from_secs(1));
@@ -56,12 +57,21 @@ impl Endpoint {
         self.get("/books").await
     }
 
+    /// Why the node would refuse the directory in this text.
+    pub(crate) async fn check_directory(&self, signed: &str) -> Result<Option<String>> {
+        self.ask(Method::POST, CHECK_DIRECTORY, signed.to_owned().into()).await
+    }
+
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.ask(Method::GET, path, Bytes::new()).await
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, method: Method, path: &str, body: Bytes) -> Result<T> {
         let access = match self {
             Self::At(access) => access,
             Self::Local(data_dir) => &left_in(data_dir)?,
         };
-        let body = tokio::time::timeout(TIMEOUT, fetch(access, path)).await;
+        let body = tokio::time::timeout(TIMEOUT, fetch(access, (method, path), body)).await;
         let body = body.map_err(|_| anyhow!("no answer in {TIMEOUT:?}")).flatten();
         let answer =
             body.and_then(|body| serde_json::from_slice(&body).context("a strange answer"));
@@ -83,11 +93,17 @@ fn left_in(data_dir: &Path) -> Result<Access> {
     Ok(read_toml(&data_dir.join(Access::FILE))?)
 }
 
-async fn fetch(Access { address, token }: &Access, path: &str) -> Result<Bytes> {
-    let request = hyper::Request::get(path)
+async fn fetch(
+    Access { address, token }: &Access,
+    (method, path): (Method, &str),
+    body: Bytes,
+) -> Result<Bytes> {
+    let request = hyper::Request::builder()
+        .method(method)
+        .uri(path)
         .header(HOST, address)
         .header(AUTHORIZATION, format!("Bearer {}", hex::encode(token.0)))
-        .body(Full::default())?;
+        .body(Full::new(body))?;
     let (status, body) = exchange(address, request).await?;
     ensure!(status.is_success(), Refusal(String::from_utf8_lossy(&body).trim().into()));
     Ok(body)

@@ -110,14 +110,11 @@ impl Overview {
         self.own_quorum().filter(|(_, quorum)| quorum.leader().is_none())?.1.away()
     }
 
-    /// A restart keeps the records, so it may pass over two kinds of tower. An added or moved tower
-    /// cannot catch up until its mates have restarted, and know it. And a full one is waited for
-    /// only if the group has a quorum that this restart would take away.
+    /// A restart keeps the records, so a full tower is waited for only if the group has a quorum that
+    /// this restart would take away.
     ///
     /// A silent member of a pair needs only a partner that answers, which cannot be well without it.
     fn why_not_restart(&self, node: &str) -> Vec<String> {
-        let serial = |report: &Report| report.status.as_ref()?.directory_serial();
-        let oldest = self.family().filter_map(serial).min();
         let acknowledges = |report: &Report| report.tower().is_some_and(|it| it.acknowledges());
         let is_in_quorum = self.report(node).is_some_and(acknowledges)
             && self.groups.iter().any(|group| {
@@ -126,8 +123,7 @@ impl Overview {
         let is_silent = self.report(node).is_some_and(|it| it.status.is_none());
         let away = self.away_from_stopped_pair().filter(|it| is_silent && it.node != node);
         self.problems_beside(node, |report| {
-            (serial(report) > oldest && acknowledges(report))
-                || (is_full(report) && !is_in_quorum)
+            (is_full(report) && !is_in_quorum)
                 || away.is_some_and(|it| it.node == report.node || report.status.is_some())
         })
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use http_body_util::{BodyExt, Limited};
 use hyper::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use hyper::{Method, StatusCode};
 use serde::{Deserialize, Serialize};
@@ -19,11 +20,14 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::http::{self, Answer, Handler, Request, answer, text};
-use crate::{Access, Books, Disk, Role, Status, Trace, metrics};
+use crate::{Access, Books, DirectoryFeed, Disk, Role, Status, Trace, metrics};
 
 pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(4);
 pub(crate) const WRONG_TOKEN: &str = "the token is missing or wrong";
 pub(crate) const FOREIGN_DISK: &str = "it has stopped, as its disk is not its own";
+pub(crate) const CHECK_DIRECTORY: &str = "/check-directory";
+/// Several times the largest network's.
+const MAX_DIRECTORY_BYTES: usize = 4 << 20;
 const BIND_AGAIN_PAUSE: Duration = Duration::from_secs(1);
 
 /// The `[admin]` table of a node's config.
@@ -55,6 +59,11 @@ impl Config {
 pub trait Source: Send + Sync + 'static {
     fn features(&self) -> Features {
         Features::KNOWN
+    }
+
+    /// The chain has none.
+    fn directory_feed(&self) -> Option<&DirectoryFeed> {
+        None
     }
 
     fn status(&self) -> impl Future<Output = Result<Role>> + Send;
@@ -159,7 +168,10 @@ impl<S: Source> Handler for Desk<S> {
             refusal.headers_mut().insert(WWW_AUTHENTICATE, "Bearer".try_into().expect("plain"));
             return refusal;
         }
-        if request.method() != Method::GET {
+        if (request.method(), request.uri().path()) == (&Method::POST, CHECK_DIRECTORY) {
+            let answer = self.check_directory(request).await;
+            return answer.unwrap_or_else(|it| text(StatusCode::BAD_REQUEST, &format!("{it:#}")));
+        } else if request.method() != Method::GET {
             return text(StatusCode::METHOD_NOT_ALLOWED, "only GET is served");
         }
         let answer = timeout(NODE_TIMEOUT, self.get(request.uri().path())).await;
@@ -175,6 +187,13 @@ impl<S: Source> Desk<S> {
         let offered = offered.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
         let token = offered.and_then(|(_, token)| hex::decode(token.trim()).ok());
         token.is_some_and(|token| token.ct_eq(&self.token.0).into())
+    }
+
+    /// Answers why the node would refuse the directory in the body, or `null`.
+    async fn check_directory(&self, request: Request) -> Result<Answer> {
+        let body = Limited::new(request.into_body(), MAX_DIRECTORY_BYTES).collect().await;
+        let signed = toml::from_slice(&body.map_err(anyhow::Error::from_boxed)?.to_bytes())?;
+        json(&self.source.directory_feed().and_then(|feed| feed.check(&signed).err()))
     }
 
     async fn get(&self, path: &str) -> Result<Answer> {
@@ -223,6 +242,7 @@ impl<S: Source> Desk<S> {
             fsyncs: tallyfern_disk::syncs(),
             fsync_ms: tallyfern_disk::sync_time().as_millis() as u64,
             usage,
+            directory_refusal: self.source.directory_feed().and_then(DirectoryFeed::refusal),
             role: self.source.status().await?,
         })
     }

@@ -38,6 +38,9 @@ pub struct Status {
     pub fsync_ms: u64,
     #[serde(default)]
     pub usage: Usage,
+    /// Why it lacks a later directory that it has seen.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub directory_refusal: Option<String>,
     #[serde(flatten)]
     pub role: Role,
 }

@@ -12,7 +12,7 @@ pub mod protocol;
 mod rejection;
 
 pub use block::{Anchor, Block, ChainEvent, Cursor, median_time};
-pub use client::{ChainClient, ChainControl, ChainError, Look};
+pub use client::{ChainAddresses, ChainClient, ChainControl, ChainError, Look};
 pub use directory::KnownDirectory;
 pub use faucet::{FaucetId, MAX_FAUCET_OUTPUTS, MAX_SMALL_GRANT};
 pub use lean::without_padding;

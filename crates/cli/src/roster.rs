@@ -18,7 +18,7 @@ pub struct Cluster {
     #[arg(long, global = true, value_name = "DIR")]
     #[arg(env = "TALLYFERN_DATA", default_value = DEFAULT_DATA_DIR)]
     data: PathBuf,
-    /// The longest time to wait for `up` to restart its nodes.
+    /// The longest time to wait for `up` to take a change to its nodes.
     #[arg(long, global = true, value_name = "SECONDS", default_value_t = 600)]
     wait: u64,
 }
@@ -53,7 +53,7 @@ fn wait_for_up(dir: &Path, changes: usize, patience: Duration) -> anyhow::Result
             let directory = folder.directory();
             return Ok(say(format_args!(
                 "No `tallyfern up` runs here; the next one starts with the change. Give nodes that \
-                 you run yourself {}, and restart them one at a time.",
+                 you run yourself {}, which they take as they run.",
                 directory.display()
             ))?);
         }

@@ -175,6 +175,11 @@ pub(crate) fn secrets_name(node: impl std::fmt::Display) -> String {
     format!("secrets/{node}.secrets")
 }
 
+/// Beside the node's config, where its user can read it while it runs.
+pub(crate) fn link_keys_name(node: impl std::fmt::Display) -> String {
+    format!("{node}.keys")
+}
+
 fn data_name(node: Node) -> String {
     match node {
         Node::Chain(None | Some(0)) => CHAIN_DIR.into(),
@@ -209,6 +214,7 @@ pub(crate) fn config(
         false => route(&plan.reach_private(peer)),
     };
     let secrets = format!("../{}", secrets_name(node));
+    let link_keys = admin.token.map(|_| link_keys_name(node).into());
     Ok(match node {
         Node::Chain(replica) => toml::to_string(&tallyfern_simchain::Config {
             control: plan.control(node).map(|at| at.to_string()),
@@ -232,7 +238,7 @@ pub(crate) fn config(
         })?,
         Node::Tower(id) => {
             let usual = tallyfern_tower::Config::new(id, listen, directory, data_dir, secrets);
-            toml::to_string(&tallyfern_tower::Config { admin, ..usual })?
+            toml::to_string(&tallyfern_tower::Config { link_keys, admin, ..usual })?
         }
         Node::Replica(id, replica) => toml::to_string(&tallyfern_relay::Config {
             id,
@@ -243,6 +249,7 @@ pub(crate) fn config(
             data_dir: data_dir.into(),
             secrets: Some(secrets.into()),
             seed: None,
+            link_keys,
             trunk_balance: None,
             max_room: shape.max_room,
             assured_room: shape.assured_room,

@@ -11,7 +11,7 @@ use snow::HandshakeState;
 use socket2::SockRef;
 use tallyfern_wire::crypto::DhPublic;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -88,7 +88,7 @@ type LimitsFor = Box<dyn Fn(&DhPublic) -> Option<Limits> + Send + Sync>;
 
 pub struct Listener {
     pub switchboard: Switchboard,
-    keys: OwnKeys,
+    keys: watch::Receiver<OwnKeys>,
     limits_for: LimitsFor,
     pending: Arc<Semaphore>,
     /// Hellos that came by datagram, and have not yet reached the owner.
@@ -115,7 +115,11 @@ pub struct Admitted {
 }
 
 impl Listener {
-    pub fn new(switchboard: Switchboard, keys: OwnKeys, limits_for: LimitsFor) -> Arc<Self> {
+    pub fn new(
+        switchboard: Switchboard,
+        keys: watch::Receiver<OwnKeys>,
+        limits_for: LimitsFor,
+    ) -> Arc<Self> {
         let pending = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
         let (crowded, rooms) = Default::default();
         let rush_places = Semaphore::new(RUSH_PLACES);
@@ -296,13 +300,13 @@ impl Listener {
         if let Call::Hello(hello) = call {
             self.switchboard.report(Event::Accepted { connection, peer, hello }).await;
         } else {
-            self.switchboard.send(connection, self.keys.redirection.clone());
+            self.switchboard.send(connection, self.keys.borrow().redirection.clone());
             self.switchboard.close(connection);
         }
     }
 
     pub fn admit(&self, message: &[u8], source: Source) -> Result<Admitted, Opening> {
-        let (handshake, call) = self.keys.open(message).ok_or(Opening::WrongKey)?;
+        let (handshake, call) = self.keys.borrow().open(message).ok_or(Opening::WrongKey)?;
         let peer = handshake.get_remote_static().and_then(|key| key.try_into().ok());
         let peer = DhPublic(peer.expect("message 1 carries a static key"));
         let limits = (self.limits_for)(&peer).ok_or(Opening::NotAdmitted)?;

@@ -37,6 +37,7 @@ struct Shared {
     accepting: watch::Sender<bool>,
     holds_until: Mutex<Instant>,
     post: Post,
+    own_keys: OnceLock<watch::Sender<crate::OwnKeys>>,
     ferry: OnceLock<Ferry>,
     tunnels: OnceLock<Ferry>,
     trial_places: Semaphore,
@@ -77,6 +78,7 @@ impl Switchboard {
             accepting: watch::Sender::new(true),
             holds_until: Mutex::new(Instant::now()),
             post: Post::default(),
+            own_keys: OnceLock::new(),
             ferry: OnceLock::new(),
             tunnels: OnceLock::new(),
             trial_places: Semaphore::new(TRIAL_PLACES),
@@ -102,7 +104,8 @@ impl Switchboard {
         limits_for: impl Fn(&DhPublic) -> Option<Limits> + Send + Sync + 'static,
     ) -> Result<SocketAddr, ListenError> {
         let (socket, bound) = listen::bind(address).await?;
-        let listener = Listener::new(self.clone(), key.into(), Box::new(limits_for));
+        let listener =
+            Listener::new(self.clone(), watch::channel(key.into()).1, Box::new(limits_for));
         self.spawn(listener.accept_all(socket, None));
         Ok(bound)
     }
@@ -117,10 +120,17 @@ impl Switchboard {
         limits_for: impl Fn(&DhPublic) -> Option<Limits> + Send + Sync + 'static,
     ) -> Result<SocketAddr, ListenError> {
         let (socket, bound) = listen::bind(address).await?;
-        let listener = Listener::new(self.clone(), keys.into(), Box::new(limits_for));
+        let (replacer, keys) = watch::channel(keys.into());
+        self.0.own_keys.set(replacer).ok();
+        let listener = Listener::new(self.clone(), keys, Box::new(limits_for));
         let port = Port::open(listener.clone(), bound).await;
         self.spawn(listener.accept_all(socket, Some(port)));
         Ok(bound)
+    }
+
+    /// For the first listener for phones. Connections that are open stay.
+    pub fn replace_keys(&self, keys: crate::OwnKeys) {
+        self.0.own_keys.get().map(|it| it.send_replace(keys));
     }
 
     /// Call it before `listen`. While this server leads, its kept links take detours where they must.

@@ -9,12 +9,12 @@ use tallyfern_admin as admin;
 use tallyfern_net::OwnKeys;
 use tallyfern_wire::config::{FileError, anchor_paths, read_toml};
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::directory::{Directory, OwnDirectory, SignedDirectory};
+use tallyfern_wire::directory::{Directory, DirectoryFiles, OwnDirectory, SignedDirectory};
 use tallyfern_wire::features::Features;
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::rotation::Server;
-use tallyfern_wire::secrets::{LinkKeys, ServerSecrets};
+use tallyfern_wire::secrets::LinkKeys;
 use tallyfern_wire::{Amount, Height, RelayId, codec};
 
 const DEFAULT_TRUNK_BALANCE: Amount = 100_000_000_000;
@@ -44,6 +44,8 @@ pub struct Config {
     pub secrets: Option<PathBuf>,
     /// In place of `secrets`, in a config from before 0.7.0.
     pub seed: Option<Secret>,
+    /// A file whose `link_keys` replace those of its secrets, once it exists.
+    pub link_keys: Option<PathBuf>,
     pub trunk_balance: Option<Amount>,
     pub max_room: Option<Amount>,
     // Off, as strangers could then borrow all of the relay's funds, and the default loss meter goes
@@ -103,6 +105,12 @@ impl Settings {
         }
     }
 
+    /// The same, with another directory.
+    pub(crate) fn under(&self, own: OwnDirectory) -> Self {
+        let OwnDirectory { signed, directory, link_keys, .. } = own;
+        Self { directory, signed_directory: Some(signed), link_keys, ..self.clone() }
+    }
+
     pub(crate) fn features_in_use(&self) -> Features {
         self.features.shared_with(self.directory.features.on)
     }
@@ -124,7 +132,7 @@ impl Config {
     pub fn read(path: impl AsRef<Path>) -> Result<Self, FileError> {
         let mut config: Self = read_toml(path.as_ref())?;
         anchor_paths(path.as_ref(), [&mut config.directory, &mut config.data_dir]);
-        anchor_paths(path.as_ref(), &mut config.secrets);
+        anchor_paths(path.as_ref(), config.secrets.iter_mut().chain(&mut config.link_keys));
         Ok(config)
     }
 
@@ -141,19 +149,22 @@ impl Config {
 
     /// Checks the config against its directory.
     pub fn settings(&self) -> Result<Settings> {
-        let id = self.id;
-        let secrets = ServerSecrets::load(self.secrets.as_deref(), self.seed)?;
-        let own = OwnDirectory::read(&self.directory, Server::Relay(id), &secrets)?;
-        let (directory, signed_directory) = (Arc::new(own.directory), Some(Arc::new(own.signed)));
+        self.settings_under(self.directory_files().read()?)
+    }
+
+    pub(crate) fn directory_files(&self) -> DirectoryFiles {
+        let Self { id, directory, secrets, seed, link_keys, .. } = self.clone();
+        DirectoryFiles { server: Server::Relay(id), directory, secrets, seed, link_keys }
+    }
+
+    pub(crate) fn settings_under(&self, own: OwnDirectory) -> Result<Settings> {
         self.check()?;
         let trunk_balance = self.trunk_balance.unwrap_or(DEFAULT_TRUNK_BALANCE);
         let trunk_balance = trunk_balance.max(LEAST_USEFUL_TRUNK_BALANCE);
         let max_room = self.max_room.unwrap_or(DEFAULT_MAX_ROOM);
-        let defaults = Settings::new(id, secrets.seed, directory);
+        let defaults = Settings::new(self.id, own.seed, own.directory.clone()).under(own);
         let (assured_room, max_daily_loss) = (self.assured_room, self.max_daily_loss);
         Ok(Settings {
-            signed_directory,
-            link_keys: own.link_keys,
             features: Features::of_program(self.push_gateway.is_some()),
             trunk_balance,
             max_room,

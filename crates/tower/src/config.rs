@@ -2,16 +2,14 @@
 
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tallyfern_admin as admin;
 use tallyfern_wire::config::{FileError, anchor_paths, read_toml};
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::directory::{Directory, OwnDirectory};
+use tallyfern_wire::directory::{Directory, DirectoryFiles, OwnDirectory};
 use tallyfern_wire::rotation::Server;
-use tallyfern_wire::secrets::ServerSecrets;
 use tallyfern_wire::{Height, TowerId};
 
 use crate::{Quotas, Settings};
@@ -36,6 +34,8 @@ pub struct Config {
     pub secrets: Option<PathBuf>,
     /// In place of `secrets`, in a config from before 0.7.0.
     pub seed: Option<Secret>,
+    /// A file whose `link_keys` replace those of its secrets, once it exists.
+    pub link_keys: Option<PathBuf>,
     /// All records together. By default half of the file system.
     pub max_disk_mib: Option<NonZeroU32>,
     pub max_relay_mib: Option<NonZeroU32>,
@@ -70,6 +70,7 @@ impl Config {
             data_dir: data_dir.into(),
             secrets: Some(secrets.into()),
             seed: None,
+            link_keys: None,
             max_disk_mib: None,
             max_relay_mib: None,
             max_ticket_mib: None,
@@ -83,7 +84,7 @@ impl Config {
     pub fn read(path: impl AsRef<Path>) -> Result<Self, FileError> {
         let mut config: Self = read_toml(path.as_ref())?;
         anchor_paths(path.as_ref(), [&mut config.directory, &mut config.data_dir]);
-        anchor_paths(path.as_ref(), &mut config.secrets);
+        anchor_paths(path.as_ref(), config.secrets.iter_mut().chain(&mut config.link_keys));
         Ok(config)
     }
 
@@ -102,19 +103,23 @@ impl Config {
         self.max_disk_mib.map_or(file_system_bytes / 2, |mib| u64::from(mib.get()) << 20)
     }
 
-    /// Checks the config against its directory, and makes the data folder.
-    pub(crate) fn settings(&self) -> Result<Settings> {
-        let id = self.id;
-        let secrets = ServerSecrets::load(self.secrets.as_deref(), self.seed)?;
-        let own = OwnDirectory::read(&self.directory, Server::Tower(id), &secrets)?;
-        let (directory, signed_directory) = (Arc::new(own.directory), Some(Arc::new(own.signed)));
-        self.check(&directory)?;
+    pub(crate) fn directory_files(&self) -> DirectoryFiles {
+        let Self { id, directory, secrets, seed, link_keys, .. } = self.clone();
+        DirectoryFiles { server: Server::Tower(id), directory, secrets, seed, link_keys }
+    }
+
+    /// Makes the data folder.
+    pub(crate) fn file_system_bytes(&self) -> Result<u64> {
+        std::fs::create_dir_all(&self.data_dir)
+            .and_then(|()| fs4::total_space(&self.data_dir))
+            .with_context(|| format!("cannot use the data folder {}", self.data_dir.display()))
+    }
+
+    /// The config must have passed its [`Self::check`].
+    pub(crate) fn settings(&self, own: OwnDirectory, file_system_bytes: u64) -> Settings {
+        let OwnDirectory { signed, directory, seed, link_keys } = own;
         let window = Height::from(directory.penalty_window);
         let bury_blocks = self.bury_blocks.unwrap_or(window + DEFAULT_EXTRA_BURY_BLOCKS);
-
-        let file_system_bytes = std::fs::create_dir_all(&self.data_dir)
-            .and_then(|()| fs4::total_space(&self.data_dir))
-            .with_context(|| format!("cannot use the data folder {}", self.data_dir.display()))?;
         let bytes = |mib: Option<NonZeroU32>| mib.map(|mib| u64::from(mib.get()) << 20);
         let disk_bytes = self.disk_quota_bytes(file_system_bytes);
         let quotas = Quotas {
@@ -122,14 +127,7 @@ impl Config {
             relay_bytes: self.relay_quota_bytes(disk_bytes, directory.relays.len() as u64),
             ticket_bytes: bytes(self.max_ticket_mib).unwrap_or(DEFAULT_TICKET_BYTES),
         };
-        Ok(Settings {
-            id,
-            seed: secrets.seed,
-            link_keys: own.link_keys,
-            directory,
-            signed_directory,
-            quotas,
-            bury_blocks,
-        })
+        let (id, signed_directory) = (self.id, Some(signed));
+        Settings { id, seed, link_keys, directory, signed_directory, quotas, bury_blocks }
     }
 }

@@ -1,6 +1,7 @@
 //! The signed list of a network's relays, towers and parameters.
 
 mod difference;
+mod own;
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -8,15 +9,15 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 pub use self::difference::{DirectoryDifference, DirectoryDigests};
+pub use self::own::{DirectoryFiles, OwnDirectory};
 use crate::codec::DecodeError;
 use crate::config::{FileError, read_toml};
 use crate::crypto::{DhPublic, SignKey, Signature, VerifyKey, digest};
 use crate::currency::Currency;
 use crate::deadlines::{MIN_CLAIM_WINDOW_BLOCKS, Margins};
-use crate::features::{FeatureRules, Features};
+use crate::features::FeatureRules;
 use crate::groups::GroupChange;
 use crate::rotation::{Rotations, Server};
-use crate::secrets::{LinkKeys, ServerSecrets};
 use crate::treasury::Treasury;
 use crate::{Amount, GroupId, RelayId, TowerId, codec};
 
@@ -169,33 +170,6 @@ impl SignedDirectory {
             return Err("the directory was changed after it was signed".into());
         }
         directory.check().map(|()| directory)
-    }
-}
-
-/// A directory as a server reads it at its start.
-pub struct OwnDirectory {
-    pub signed: SignedDirectory,
-    pub directory: Directory,
-    pub link_keys: LinkKeys,
-}
-
-impl OwnDirectory {
-    /// Also checks that the secrets are those of `server`, and that this release can serve.
-    pub fn read(path: &Path, server: Server, secrets: &ServerSecrets) -> Result<Self, FileError> {
-        let (signed, fail) = (SignedDirectory::read(path)?, |cause| FileError::new(path, cause));
-        let directory = signed.verified(None).map_err(fail)?.clone();
-        let lacking = directory.features.on.without(Features::KNOWN);
-        if !lacking.is_empty() {
-            return Err(fail(format!("{lacking} is on, and takes a later release than this")));
-        }
-        directory.link_key(server).ok_or_else(|| fail(format!("the directory has no {server}")))?;
-        let link_keys = secrets.link_keys(&directory, server);
-        let link_keys = link_keys.ok_or_else(|| {
-            fail(format!(
-                "the seed is not that of {server}, or its secrets lack its latest link key"
-            ))
-        })?;
-        Ok(Self { signed, directory, link_keys })
     }
 }
 

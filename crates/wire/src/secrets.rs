@@ -24,6 +24,13 @@ pub struct ServerSecrets {
     pub link_keys: Vec<Secret>,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkKeyFile {
+    /// As in [`ServerSecrets`].
+    pub link_keys: Vec<Secret>,
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum SecretsError {
     #[error("the config must have either `secrets`, which names a file, or `seed`")]
@@ -46,6 +53,17 @@ impl ServerSecrets {
             return Err(FileError::new(&file, format!("over {MAX_LINK_KEYS} link keys")).into());
         }
         Ok(secrets)
+    }
+
+    /// A credential is fixed at a server's start, so later link keys come in a file of their own.
+    /// Once that exists, it has them all.
+    pub(crate) fn with_link_keys_in(self, file: Option<&Path>) -> Result<Self, FileError> {
+        let Some(file) = file.filter(|it| it.exists()) else { return Ok(self) };
+        let LinkKeyFile { link_keys } = read_toml(file)?;
+        if link_keys.len() > MAX_LINK_KEYS {
+            return Err(FileError::new(file, format!("over {MAX_LINK_KEYS} link keys")));
+        }
+        Ok(Self { link_keys, ..self })
     }
 
     /// `None` unless it has the key that the directory lists for `server`.

@@ -26,6 +26,11 @@ pub(super) fn find(overview: &Overview, places: &Places, found: &mut Diagnosis) 
     if serials.len() > 1 {
         found.add(Fault::OutOfDate, format!("nodes run on different directories: {serials:?}"));
     }
+    for report in overview.reports() {
+        if let Some(refusal) = report.status.as_ref().and_then(|it| it.directory_refusal.as_ref()) {
+            found.add(Fault::OutOfDate, format!("{} {refusal}", report.node));
+        }
+    }
     let releases = overview.releases();
     if releases.len() > 1 {
         let releases = Vec::from_iter(releases).join(", ");

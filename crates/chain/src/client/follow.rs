@@ -86,7 +86,7 @@ impl Follower {
                 tracing::error!("{error}");
             }
             if !self.lost {
-                tracing::warn!(address = pool.replicas.addresses(), %error, "lost the chain; reconnecting");
+                tracing::warn!(address = &*pool.replicas.addresses(), %error, "lost the chain; reconnecting");
                 self.tell(ChainEvent::Lost).await;
             }
             sleep(RECONNECT_DELAY).await;

@@ -18,6 +18,7 @@ use tallyfern_wire::Preimage;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
 use tallyfern_wire::deadlines::MAX_HEIGHT;
+use tallyfern_wire::directory::SignedDirectory;
 use tallyfern_wire::{Amount, Height, codec};
 use tokio::sync::{Mutex, Notify, Semaphore, mpsc, watch};
 use tokio::time::timeout;
@@ -26,12 +27,13 @@ pub use control::ChainControl;
 pub use look::Look;
 use replicas::{Flight, Line, Replicas};
 
+pub use self::replicas::ChainAddresses;
 use crate::faucet::{check_grant_count, request_digest};
 use crate::package::{check_cost, check_package_cost, check_package_size};
 use crate::protocol::{
     BATCH_BYTES, Lead, Link, MAX_REQUEST_COST, MAX_REQUEST_ITEMS, Request, Service, invalid,
 };
-use crate::{ChainEvent, Cursor, FaucetId, Refusal, Rejection};
+use crate::{ChainEvent, Cursor, FaucetId, KnownDirectory, Refusal, Rejection};
 
 /// Long enough for a broadcast behind every tower's during a mass breach. It starts again with
 /// each `PROGRESS_BYTES` of the answers, as a large close takes longer on a narrow link.
@@ -105,22 +107,22 @@ impl Pool {
 
 impl ChainClient {
     /// `address` is `host:port`, or those of the chain's replicas in order, joined by commas.
-    pub fn new(address: impl Into<String>) -> Self {
+    pub fn new(address: impl Into<ChainAddresses>) -> Self {
         Self::by(address.into(), Route::Wired, Greeting::First)
     }
 
     /// For a node that must act however far away the chain is. It finds a hung chain later.
-    pub fn patient(address: impl Into<String>) -> Self {
+    pub fn patient(address: impl Into<ChainAddresses>) -> Self {
         Self::by(address.into(), Route::Wired, Greeting::Rides)
     }
 
     /// For a network that loses packets, and large ones above all.
-    pub fn on_phone(address: impl Into<String>) -> Self {
+    pub fn on_phone(address: impl Into<ChainAddresses>) -> Self {
         let route = Route::Radio { overdue_after: PHONE_CONNECT_OVERDUE };
         Self::by(address.into(), route, Greeting::Rides)
     }
 
-    fn by(address: String, route: Route, greeting: Greeting) -> Self {
+    fn by(address: ChainAddresses, route: Route, greeting: Greeting) -> Self {
         let links = Semaphore::new(MAX_LINKS);
         Self(Arc::new(Pool {
             replicas: Replicas::new(address, route),
@@ -133,7 +135,7 @@ impl ChainClient {
         }))
     }
 
-    pub fn addresses(&self) -> &str {
+    pub fn addresses(&self) -> Arc<str> {
         self.0.replicas.addresses()
     }
 
@@ -147,6 +149,14 @@ impl ChainClient {
         let tip: Cursor = self.call(&Request::Tip).await?;
         check_height(tip.height)?;
         Ok(tip)
+    }
+
+    /// The network's directory, if the chain has one that `known` lacks. It is not verified.
+    pub async fn directory(
+        &self,
+        known: KnownDirectory,
+    ) -> Result<Option<SignedDirectory>, ChainError> {
+        self.call(&Request::Directory(known)).await
     }
 
     /// The index of the replica that mines.
@@ -251,7 +261,7 @@ impl ChainClient {
     fn read<T: DeserializeOwned>(&self, answer: &[u8]) -> Result<T, ChainError> {
         let answer: Result<T, Refusal> =
             codec::decode_padded(answer).map_err(|cause| ChainError::Unreachable {
-                address: self.0.replicas.addresses().into(),
+                address: self.0.replicas.addresses().to_string(),
                 cause: invalid(cause),
             })?;
         Ok(answer?)
@@ -284,7 +294,7 @@ impl ChainClient {
                 }
             }
         };
-        answer_before(progress.stall(pool.request_timeout()), pool.replicas.addresses(), attempt)
+        answer_before(progress.stall(pool.request_timeout()), &pool.replicas.addresses(), attempt)
             .await
     }
 }

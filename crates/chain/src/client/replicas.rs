@@ -1,7 +1,7 @@
 //! Reaching the chain's leader, directly or through whichever replica answers.
 
 use std::io;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -25,8 +25,30 @@ pub(super) struct Flight<'a> {
     pub progress: &'a Progress,
 }
 
+/// `host:port` of each of the chain's replicas, in order and joined by commas. Its clones share any
+/// change, so a server's clients find a replica that was added or moved.
+#[derive(Clone)]
+pub struct ChainAddresses(Arc<Mutex<Arc<str>>>);
+
+impl ChainAddresses {
+    /// Links that are open stay.
+    pub fn replace(&self, addresses: &str) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = addresses.into();
+    }
+
+    fn get(&self) -> Arc<str> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+}
+
+impl<T: Into<String>> From<T> for ChainAddresses {
+    fn from(addresses: T) -> Self {
+        Self(Arc::new(Mutex::new(addresses.into().into())))
+    }
+}
+
 pub(super) struct Replicas {
-    addresses: String,
+    addresses: ChainAddresses,
     route: Route,
     /// The latest that it has heard of.
     lead: Mutex<Option<Lead>>,
@@ -86,19 +108,19 @@ struct Patience {
 }
 
 impl Replicas {
-    pub fn new(addresses: String, route: Route) -> Self {
+    pub fn new(addresses: ChainAddresses, route: Route) -> Self {
         Self { addresses, route, lead: Mutex::default() }
     }
 
-    pub fn addresses(&self) -> &str {
-        &self.addresses
+    pub fn addresses(&self) -> Arc<str> {
+        self.addresses.get()
     }
 
     pub async fn connect(&self) -> io::Result<Line> {
         if self.are_several() {
             return Ok(timeout(CONNECT_TIMEOUT, self.find(self.favourite(), &[])).await??.0);
         }
-        let link = connect_by(&self.addresses, self.route, &CHAIN).await?;
+        let link = connect_by(&self.addresses(), self.route, &CHAIN).await?;
         Ok(Line { link, way: Way::default() })
     }
 
@@ -118,7 +140,7 @@ impl Replicas {
         }
         let line = match line {
             Some(line) => line,
-            None => Line { link: self.begin(&self.addresses).await?, way: Way::default() },
+            None => Line { link: self.begin(&self.addresses()).await?, way: Way::default() },
         };
         line.exchange(None, flight).await
     }
@@ -178,7 +200,8 @@ impl Replicas {
         first: Option<usize>,
         riders: &[Vec<u8>],
     ) -> io::Result<(Line, Option<Instant>)> {
-        let addresses = &Vec::from_iter(self.addresses.split(','));
+        let joined = self.addresses();
+        let addresses = &Vec::from_iter(joined.split(','));
         let dial = |place: usize| {
             self.dial(place, addresses[place], (first == Some(place)).then_some(riders))
         };
@@ -225,7 +248,7 @@ impl Replicas {
     }
 
     fn are_several(&self) -> bool {
-        self.addresses.contains(',')
+        self.addresses().contains(',')
     }
 
     /// A server that knows no leader dials all at once, to find the shortest way. A phone saves

@@ -341,7 +341,7 @@ fn one_apply_moves_a_tower_and_adds_a_relay() {
     shell.ok(&format!("deploy move-tower 1 {} --key signing.key", shell.host(6)));
     shell.ok("deploy add-relay --key signing.key");
     let said = shell.ok("deploy apply");
-    let steps = ["Starting tower-1", "Restarting relay-0", "Restarting tower-", "Starting relay-1"];
+    let steps = ["Starting tower-1", "Starting relay-1"];
     let spans = steps.map(|it| [said.find(it), said.rfind(it)].map(|at| at.expect(&said)));
-    assert!(spans.as_flattened().is_sorted(), "{said}");
+    assert!(spans.as_flattened().is_sorted() && restarted(&said).is_empty(), "{said}");
 }

@@ -23,6 +23,7 @@ mod hosts;
 mod installing;
 mod keys;
 mod leaving;
+mod live_directory;
 mod logs;
 mod lost_chain;
 mod market;

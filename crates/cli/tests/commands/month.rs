@@ -63,7 +63,7 @@ async fn an_operators_month_with_kills_ends_with_books_that_reconcile() {
         let line =
             format!("deploy withdraw relay-0 5000 {} --id january --key signing.key", bank());
         let mut withdrawing = shell.start(&line);
-        withdrawing.read_until("Restarting relay-1");
+        withdrawing.read_until("is ordered");
         withdrawing.stop(Signal::KILL);
         shell.ok(&line);
     });

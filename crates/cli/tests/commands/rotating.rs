@@ -39,7 +39,6 @@ pub fn replace_two_keys_with_kills(shell: &Shell, first: &Directory) {
     let line = "deploy rotate relay-1 tower-2 --key signing.key";
     let mut rotating = shell.start(line);
     rotating.read_until("Taking directory 2");
-    rotating.read_until("Restarting relay-1");
     rotating.stop(Signal::KILL);
     shell.ok("deploy stop --force relay-1");
     shell.ok(line);
@@ -68,7 +67,7 @@ async fn phones_that_sleep_while_every_key_is_replaced_pay_collect_and_refuse_th
     fs::write(shell.path("next.key"), made).unwrap();
     let line = "deploy rotate authority --key signing.key --new-key next.key";
     let mut rotating = shell.start(line);
-    rotating.read_until("Restarting relay-1");
+    rotating.read_until("signs this folder's directory");
     rotating.stop(Signal::KILL);
     shell.ok(line);
     shell.fails("deploy rotate relay-0 --key signing.key", 1, "has been replaced");

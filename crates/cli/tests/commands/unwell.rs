@@ -125,7 +125,7 @@ fn a_follower_that_cannot_reach_the_chain_ends_a_rolling_restart() {
             (0..3).map(|it| config.join(format!("relay-0.{it}.toml"))).filter(|it| it.exists())
         {
             let text = std::fs::read_to_string(&file).unwrap();
-            std::fs::write(file, text.replace("../directory.toml", "misled")).unwrap();
+            std::fs::write(file, text.replace("../installed.toml", "misled")).unwrap();
         }
     }
     shell.fails("deploy restart relay-0 --wait 10", 1, "has not come back");

@@ -1,6 +1,6 @@
 //! All that follows from a deployment's state: each host's folder, and what monitoring needs.
 
-use std::fmt::Write;
+use std::fmt::{Display, Write};
 use std::fs;
 use std::path::PathBuf;
 
@@ -8,12 +8,15 @@ use anyhow::ensure;
 use tallyfern_admin::{ALERT_RULES, Access};
 use tallyfern_wire::crypto::SignKey;
 use tallyfern_wire::directory::Directory;
+use tallyfern_wire::secrets::LinkKeyFile;
 
 use super::outdated::EVIDENCE;
-use super::{Deployment, PlanCopy, make_folder};
+use super::{Deployment, PlanCopy, make_folder, rehearsal};
 use crate::Folder;
 use crate::Node;
-use crate::folder::{PUBLIC, SECRET, SHARED_DIRECTORY, config, replace_file, secrets_name};
+use crate::folder::{
+    PUBLIC, SECRET, SHARED_DIRECTORY, config, link_keys_name, replace_file, secrets_name,
+};
 use crate::process::{remove, role};
 
 /// The file in a host's folder that says which host it is for.
@@ -23,12 +26,22 @@ pub(super) const HOST_FOLDERS: [&str; 3] = ["config", "secrets", "systemd"];
 /// Only a unit with a capability can listen on a lower port.
 const FIRST_UNPRIVILEGED_PORT: u16 = 1024;
 
-pub(super) fn unit_name(node: Node) -> String {
+pub(super) fn unit_name(node: impl Display) -> String {
     format!("tallyfern-{node}.service")
 }
 
 fn unit_path(host: &Folder, node: Node) -> PathBuf {
     host.0.join("systemd").join(unit_name(node))
+}
+
+fn link_keys_path(host: &Folder, node: impl Display) -> PathBuf {
+    host.0.join("config").join(link_keys_name(node))
+}
+
+fn remove_node(host: &Folder, node: &str) -> anyhow::Result<()> {
+    let (config, unit) = (format!("config/{node}.toml"), format!("systemd/{}", unit_name(node)));
+    let files = [config, secrets_name(node), unit].map(|it| host.0.join(it));
+    [link_keys_path(host, node)].iter().chain(&files).try_for_each(|it| remove(it))
 }
 
 impl Deployment {
@@ -100,16 +113,21 @@ impl Deployment {
         self.remove_unknown_nodes(&folder)?;
         for node in self.shape().nodes() {
             if self.host(node) != host || self.is_removed(node) {
-                [folder.config(node), folder.0.join(secrets_name(node)), unit_path(&folder, node)]
-                    .iter()
-                    .try_for_each(|it| remove(it))?;
+                remove_node(&folder, &node.to_string())?;
                 continue;
             }
             folder.write_secrets(node, |server| self.secrets_of(server))?;
+            let link_keys = node.server().map(|server| self.secrets_of(server).link_keys);
+            if let Some(link_keys) = link_keys.filter(|it| !it.is_empty()) {
+                let text = toml::to_string(&LinkKeyFile { link_keys })?;
+                replace_file(&link_keys_path(&folder, node), &text, SECRET)?;
+            }
             replace_file(&folder.config(node), &self.config_of(node)?, SECRET)?;
             replace_file(&unit_path(&folder, node), &self.unit(node), PUBLIC)?;
         }
-        // Last, as a node that starts now must have every key that it lists.
+        if self.state.hosting.is_rehearsal {
+            rehearsal::install_if_new(&folder, signed_directory)?;
+        }
         replace_file(&folder.directory(), signed_directory, PUBLIC)
     }
 
@@ -121,9 +139,7 @@ impl Deployment {
             let name = unit.file_name().and_then(|it| it.to_str()?.strip_prefix("tallyfern-"));
             let node = name.and_then(|it| it.strip_suffix(".service"));
             if let Some(node) = node.filter(|&node| !known.iter().any(|it| it == node)) {
-                remove(&host.0.join(format!("config/{node}.toml")))?;
-                remove(&host.0.join(secrets_name(node)))?;
-                remove(&unit)?;
+                remove_node(host, node)?;
             }
         }
         Ok(())
@@ -134,7 +150,11 @@ impl Deployment {
     }
 
     pub(super) fn planned_config(&self, node: Node) -> anyhow::Result<String> {
-        config(&self.state.plan, node, SHARED_DIRECTORY.into(), str::to_owned)
+        let directory = match self.state.hosting.is_rehearsal {
+            true => format!("../{}", rehearsal::INSTALLED_DIRECTORY),
+            false => SHARED_DIRECTORY.into(),
+        };
+        config(&self.state.plan, node, directory.into(), str::to_owned)
     }
 
     fn unit(&self, node: Node) -> String {

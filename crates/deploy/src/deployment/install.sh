@@ -10,7 +10,9 @@ for unit in incoming/systemd/*.service; do
     user=$(sed -n 's/^User=//p' "$unit")
     id "$user" >/dev/null 2>&1 ||
         useradd --system --user-group --no-create-home --shell /usr/sbin/nologin "$user"
-    chown "$user" "incoming/config/${node%.service}.toml"
+    for file in "incoming/config/${node%.service}.toml" "incoming/config/${node%.service}.keys"; do
+        [ ! -e "$file" ] || chown "$user" "$file"
+    done
 done
 # Each file is synced before it gets its name, so a power cut leaves the old one or the new.
 find bin/next incoming -type f | while read -r file; do sync "$file"; done
@@ -30,13 +32,14 @@ for unit in systemd/*.service; do
     systemctl stop "${unit#systemd/}"
     systemctl disable "${unit#systemd/}"
     rm -f "$units/${unit#systemd/}" "$unit" "config/${node%.service}.toml" \
-        "secrets/${node%.service}.secrets"
+        "config/${node%.service}.keys" "secrets/${node%.service}.secrets"
 done
 
 mv bin/next bin/tallyfern
 # A node must have every key that the directory lists for it.
 find incoming/secrets -type f -exec mv {} secrets \;
-sync secrets
+find incoming/config -type f -name '*.keys' -exec mv {} config \;
+sync secrets config
 chmod 644 incoming/directory.toml
 mv incoming/directory.toml .
 for unit in incoming/systemd/*.service; do

@@ -10,7 +10,10 @@ impl Operation<'_> {
     pub(super) fn install(&self, hosts: &[&str]) -> anyhow::Result<()> {
         let (deployment, root) = (self.deployment, self.deployment.root());
         if deployment.state.hosting.is_rehearsal {
-            return hosts.iter().try_for_each(|host| deployment.stop_rehearsals_leftovers(host));
+            return hosts.iter().try_for_each(|host| {
+                deployment.stop_rehearsals_leftovers(host)?;
+                rehearsal::install(&deployment.host_folder(host))
+            });
         }
         if let Err(error) = self.stage(hosts) {
             // What a silent host keeps is replaced by the next `apply`.

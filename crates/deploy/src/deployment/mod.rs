@@ -3,6 +3,7 @@
 //! Its plan is a cluster's, but its secret is random, its directory is signed by a key that is kept
 //! elsewhere, and each host gets a folder with only its own nodes' secrets.
 
+mod applying;
 mod changes;
 mod draining;
 mod features;
@@ -120,7 +121,16 @@ impl State {
 pub struct Deployment {
     folder: Folder,
     state: State,
-    _lock: File,
+    _lock: Lock,
+}
+
+/// Closing its file is not enough while another thread's child has yet to start its program.
+struct Lock(File);
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        self.0.unlock().ok();
+    }
 }
 
 impl Deployment {
@@ -319,9 +329,9 @@ pub(crate) fn make_folder(path: &Path) -> anyhow::Result<()> {
     made.with_context(|| format!("cannot create {}", path.display()))
 }
 
-fn lock(dir: &Path) -> anyhow::Result<File> {
+fn lock(dir: &Path) -> anyhow::Result<Lock> {
     let file = File::open(dir).with_context(|| format!("cannot open {}", dir.display()))?;
     file.try_lock()
         .map_err(|_| anyhow!("another `deploy` command is at work in {}", dir.display()))?;
-    Ok(file)
+    Ok(Lock(file))
 }

@@ -29,7 +29,12 @@ fn is_a_nodes(name: &str) -> bool {
         Some(_) => {
             matches!(
                 name,
-                "admin.toml" | "stats.json" | "stats.draft" | "go-on" | "disks-are-latest"
+                "admin.toml"
+                    | "directory.toml"
+                    | "stats.json"
+                    | "stats.draft"
+                    | "go-on"
+                    | "disks-are-latest"
             )
         }
     }

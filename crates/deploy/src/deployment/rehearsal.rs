@@ -11,7 +11,25 @@ use rustix::process::{Pid, Signal, kill_process};
 use super::make_folder;
 use crate::Folder;
 use crate::Node;
+use crate::folder::{PUBLIC, replace_file};
 use crate::process::{command, last_line};
+
+/// The nodes take a later directory by themselves, so they must not see one before `apply`.
+pub(super) const INSTALLED_DIRECTORY: &str = "installed.toml";
+
+pub(super) fn install(folder: &Folder) -> anyhow::Result<()> {
+    let signed = fs::read_to_string(folder.directory())?;
+    replace_file(&folder.0.join(INSTALLED_DIRECTORY), &signed, PUBLIC)
+}
+
+/// In a folder of an earlier release, the nodes have run on the directory that it has.
+pub(super) fn install_if_new(folder: &Folder, signed_directory: &str) -> anyhow::Result<()> {
+    match folder.0.join(INSTALLED_DIRECTORY) {
+        path if path.exists() => Ok(()),
+        _ if folder.directory().exists() => install(folder),
+        path => replace_file(&path, signed_directory, PUBLIC),
+    }
+}
 
 /// The node has it as its standard input, locked. So an id in a locked file is never a stranger's.
 fn pid_path(folder: &Folder, node: Node) -> PathBuf {

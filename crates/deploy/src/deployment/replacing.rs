@@ -16,7 +16,7 @@ impl Operation<'_> {
         let mut nodes = self.deployment.nodes();
         nodes.retain(|&node| self.deployment.site(node).is_some_and(is_there));
         ensure!(!nodes.is_empty(), "no site with nodes is called {site:?}; see `deploy list`");
-        self.check_and_install(&nodes).await?;
+        self.check_and_install(&nodes, &[]).await?;
         let (replicas, others): (Vec<_>, Vec<_>) =
             nodes.into_iter().partition(|node| matches!(node, Node::Replica(..)));
         for batch in [&others[..]].into_iter().chain(replicas.chunks(REPLICAS_AT_ONCE)) {

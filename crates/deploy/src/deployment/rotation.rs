@@ -33,7 +33,7 @@ struct Link {
     older: Vec<Secret>,
 }
 
-/// Servers restart in turn, and those that are one step apart still reach each other.
+/// Servers take a directory at different times, and those that are one step apart still reach each other.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum Step {
@@ -155,10 +155,6 @@ impl Deployment {
     fn are_mates(&self, one: Server, other: Server) -> bool {
         let (Server::Tower(one), Server::Tower(other)) = (one, other) else { return false };
         self.shape().group_of(one) == self.shape().group_of(other)
-    }
-
-    pub(super) fn is_changing_key(&self, node: Node) -> bool {
-        self.state.new_keys.unfinished().any(|server| Some(server) == node.server())
     }
 
     pub(super) fn secrets_of(&self, server: Server) -> ServerSecrets {

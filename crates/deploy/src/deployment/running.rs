@@ -69,95 +69,8 @@ impl Deployment {
 }
 
 impl Operation<'_> {
-    /// Gives the hosts of `nodes` their files, starts what does not run, and restarts what runs on
-    /// an older directory.
-    pub async fn apply(&self, nodes: &[Node]) -> anyhow::Result<()> {
-        let deployment = self.deployment;
-        let is_whole = nodes == deployment.nodes();
-        self.check_and_install(nodes).await?;
-        let overview = deployment.network().overview().await;
-        let status = |node: &Node| overview.report(&node.to_string())?.status.as_ref();
-        let (missing, old): (Vec<_>, Vec<_>) = (
-            nodes.iter().copied().filter(|node| status(node).is_none()).collect(),
-            self.on_old_directory(nodes, &overview),
-        );
-        let is_replica = |node: &Node| matches!(node, Node::Replica(..));
-        let (new_replicas, new_others): (Vec<_>, Vec<_>) =
-            missing.iter().copied().partition(is_replica);
-        let (old_replicas, mut old_towers): (Vec<_>, Vec<_>) =
-            old.into_iter().partition(is_replica);
-        // Phones have its new key by then, so until its restart its group has no slack.
-        old_towers.sort_by_key(|&tower| !deployment.is_changing_key(tower));
-        self.launch(&new_others).await?;
-        // Towers must know a new relay before it has phones, so it starts after them.
-        let is_all_new =
-            |&node: &Node| deployment.shape().family_of(node).iter().all(|it| missing.contains(it));
-        let (of_new_relays, new_replicas): (Vec<_>, Vec<_>) =
-            new_replicas.into_iter().partition(is_all_new);
-        // Until the relays know where a moved tower is, its group has no slack.
-        let mut leaders = overview.relays.iter().filter_map(RelayView::leader_status);
-        let may_have_moved =
-            !new_others.is_empty() || leaders.any(|it| !it.towers_unreached.is_empty());
-        if !of_new_relays.is_empty() && !may_have_moved {
-            self.roll(&std::mem::take(&mut old_towers)).await?;
-        }
-        let (early, late) =
-            of_new_relays.split_at(if old_towers.is_empty() { of_new_relays.len() } else { 0 });
-        self.launch(&[early, &new_replicas].concat()).await?;
-        self.roll(&self.restart_stranded(old_replicas, &overview)?).await?;
-        self.roll(&old_towers).await?;
-        self.launch(late).await?;
-        let settled = self.settle(nodes).await;
-        if is_whole && settled.is_ok() {
-            self.wait_for_trunks().await?;
-            deployment.publish()?;
-        } else if is_whole && self.is_fit_to_publish(&deployment.network().overview().await) {
-            // A full group stays unwell through every step that frees it.
-            deployment.publish()?;
-            (self.tell)("Every node has the directory, so it is published".into());
-        }
-        let (overview, own) = (deployment.network().overview().await, env!("CARGO_PKG_VERSION"));
-        if let Some(other) = overview.releases().into_iter().find(|&it| it != own) {
-            (self.tell)(format!(
-                "Some nodes still run {other}. Run `tallyfern deploy restart` next"
-            ));
-        }
-        settled
-    }
-
-    /// An abandoned relay that has lost two disks gets a leader only once it has the directory, so
-    /// none of its replicas could ever be spared. Gives the other replicas.
-    fn restart_stranded(&self, nodes: Vec<Node>, overview: &Overview) -> anyhow::Result<Vec<Node>> {
-        let has_leader = |id| overview.relays.iter().any(|it| it.id == id && it.leader.is_some());
-        let is_abandoned = |id| self.deployment.stage(id) == Stage::Abandoned;
-        let (stranded, others): (Vec<_>, Vec<_>) = nodes.into_iter().partition(
-            |&node| matches!(node, Node::Replica(id, _) if is_abandoned(id) && !has_leader(id)),
-        );
-        stranded.into_iter().try_for_each(|node| self.control("Restarting", "restart", node))?;
-        Ok(others)
-    }
-
-    pub(super) async fn check_and_install(&self, nodes: &[Node]) -> anyhow::Result<()> {
-        let deployment = self.deployment;
-        self.check_rehearsal_is_drained()?;
-        let is_whole = nodes == deployment.nodes();
-        let has_any =
-            |host: &&str| is_whole || nodes.iter().any(|&node| deployment.host(node) == *host);
-        let hosts = Vec::from_iter(deployment.hosts().filter(has_any));
-        // An old release cannot read the files that this one writes.
-        self.check_no_old_release_runs().await?;
-        deployment.write_files()?;
-        self.check_not_outdated(hosts.iter().copied()).await?;
-        deployment.check_for_new_hosts(&hosts, &self.shell)?;
-        hosts.iter().try_for_each(|it| deployment.check_no_setting_is_dropped(it, &self.shell))?;
-        self.check_chains_disk(nodes).await?;
-        self.install(&hosts)?;
-        // A host may have rebooted before its turn.
-        self.check_no_old_release_runs().await
-    }
-
     /// It could not be restarted in turn, and the chain would pass deadlines while its relay is down.
-    async fn check_no_old_release_runs(&self) -> anyhow::Result<()> {
+    pub(super) async fn check_no_old_release_runs(&self) -> anyhow::Result<()> {
         let overview = self.deployment.network().overview().await;
         for report in overview.reports() {
             if let (node, Some(version)) = (&report.node, version_before(report, OLDEST_MATE)) {
@@ -168,33 +81,6 @@ impl Operation<'_> {
             }
         }
         Ok(())
-    }
-
-    async fn settle(&self, nodes: &[Node]) -> anyhow::Result<()> {
-        // One that was only silent at the first look has not been started anew.
-        let late = self.on_old_directory(nodes, &self.wait_until_sound(nodes).await?);
-        if !late.is_empty() {
-            self.roll(&late).await?;
-            if let Some(node) =
-                self.on_old_directory(nodes, &self.wait_until_sound(nodes).await?).first()
-            {
-                anyhow::bail!("{node} still runs on an older directory");
-            }
-        }
-        Ok(())
-    }
-
-    fn is_fit_to_publish(&self, overview: &Overview) -> bool {
-        overview.reports().all(|it| it.status.is_some())
-            && self.on_old_directory(&self.deployment.nodes(), overview).is_empty()
-            && self.lacking_trunks(overview).is_empty()
-    }
-
-    fn on_old_directory(&self, nodes: &[Node], overview: &Overview) -> Vec<Node> {
-        let serial = self.deployment.directory().serial;
-        let of =
-            |node: &Node| overview.report(&node.to_string())?.status.as_ref()?.directory_serial();
-        nodes.iter().copied().filter(|node| of(node).is_some_and(|it| it != serial)).collect()
     }
 
     pub async fn start(&self, nodes: &[Node]) -> anyhow::Result<()> {
@@ -278,10 +164,6 @@ impl Operation<'_> {
         self.check_no_old_release_runs().await?;
         self.check_not_outdated(self.hosts_of(nodes)).await?;
         self.check_chains_disk(nodes).await?;
-        self.roll(nodes).await
-    }
-
-    async fn roll(&self, nodes: &[Node]) -> anyhow::Result<()> {
         self.share_old_receipts(nodes)?;
         let restart = |node| self.control("Restarting", "restart", node);
         self.deployment.network().restart(nodes, self.patience, restart).await
@@ -300,7 +182,7 @@ impl Operation<'_> {
             .context("the faucet gave nothing")
     }
 
-    async fn check_not_outdated(
+    pub(super) async fn check_not_outdated(
         &self,
         hosts: impl IntoIterator<Item = &str>,
     ) -> anyhow::Result<()> {
@@ -309,7 +191,7 @@ impl Operation<'_> {
     }
 
     /// If all its replicas started empty, the chain would undo every channel.
-    async fn check_chains_disk(&self, nodes: &[Node]) -> anyhow::Result<()> {
+    pub(super) async fn check_chains_disk(&self, nodes: &[Node]) -> anyhow::Result<()> {
         if !nodes.iter().any(|node| node.is_chain()) {
             return Ok(());
         }
@@ -353,7 +235,7 @@ impl Operation<'_> {
         ChainClient::new(self.deployment.directory().chain)
     }
 
-    async fn launch(&self, nodes: &[Node]) -> anyhow::Result<()> {
+    pub(super) async fn launch(&self, nodes: &[Node]) -> anyhow::Result<()> {
         let (chain, others): (Vec<Node>, Vec<_>) = nodes.iter().partition(|node| node.is_chain());
         if !chain.is_empty() {
             chain.iter().try_for_each(|&node| self.control("Starting", "start", node))?;
@@ -386,7 +268,7 @@ impl Operation<'_> {
         }
     }
 
-    async fn wait_until_sound(&self, nodes: &[Node]) -> anyhow::Result<Overview> {
+    pub(super) async fn wait_until_sound(&self, nodes: &[Node]) -> anyhow::Result<Overview> {
         let names: BTreeSet<_> = nodes.iter().map(Node::to_string).collect();
         let is_named = |it: &&RelayView| it.replicas.iter().any(|it| names.contains(&it.node));
         let problems = |overview: &Overview| {
@@ -442,7 +324,7 @@ impl Operation<'_> {
     }
 
     /// Until then a relay takes payments for another, but cannot deliver them.
-    async fn wait_for_trunks(&self) -> anyhow::Result<()> {
+    pub(super) async fn wait_for_trunks(&self) -> anyhow::Result<()> {
         let lacking = |overview: &Overview| self.lacking_trunks(overview);
         let network = self.deployment.network();
         if !lacking(&network.overview().await).is_empty() {
@@ -451,7 +333,7 @@ impl Operation<'_> {
         network.wait_until(self.patience, lacking).await.map(drop)
     }
 
-    fn lacking_trunks(&self, overview: &Overview) -> Vec<String> {
+    pub(super) fn lacking_trunks(&self, overview: &Overview) -> Vec<String> {
         let is_serving = |relay| self.deployment.stage(relay) == Stage::Serving;
         let relays = overview.relays.iter().filter(|relay| is_serving(relay.id));
         let lack = |relay: &RelayView| {

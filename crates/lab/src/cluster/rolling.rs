@@ -1,4 +1,4 @@
-//! Bringing running nodes in line with a changed [`Roster`], one node at a time.
+//! Bringing running nodes in line with a changed [`Roster`].
 
 use std::sync::Arc;
 
@@ -78,47 +78,27 @@ impl Cluster {
         Ok(())
     }
 
-    /// Towers go first, so that they know a new relay before any phone moves to it.
+    /// The nodes that run take the directory by themselves. Towers must know a new relay before any
+    /// phone moves to it.
     pub async fn roll_out(&self, tell: impl Fn(&str, Node)) -> anyhow::Result<()> {
         Roster::open(&self.folder.0)?.publish()?;
-        let (shape, changes) = (self.shape(), self.unapplied());
-        let has_new_directory = changes.iter().any(Change::is_listed);
-        let mut towers = Vec::new();
-        for node in shape.tower_ids().map(Node::Tower) {
-            if self.is_removed(node) {
-                self.kill(&[node])?.into_iter().for_each(|node| tell("Stopped", node));
-            } else if self.start(node, Disk::Kept)? {
-                tell("Starting", node);
-            } else if has_new_directory {
-                towers.push(node);
+        let (network, serial) = (self.network(), self.directory.serial);
+        let (replicas, others): (Vec<_>, Vec<_>) =
+            self.shape().nodes().into_iter().partition(|node| matches!(node, Node::Replica(..)));
+        for nodes in [others, replicas] {
+            let (removed, kept): (Vec<_>, Vec<_>) =
+                nodes.into_iter().partition(|&node| self.is_removed(node));
+            self.kill(&removed)?.into_iter().for_each(|node| tell("Stopped", node));
+            for &node in &kept {
+                self.start(node, Disk::Kept)?.then(|| tell("Starting", node));
+            }
+            let is_kept = |name: &str| kept.iter().any(|node| node.to_string() == name);
+            network.wait_for_directory(serial, READY_TIMEOUT, is_kept).await?;
+            for &node in kept.iter().filter(|node| !node.is_chain()) {
+                self.wait_for_service(node).await?;
             }
         }
-        self.restart(&towers, &tell).await?;
-        let mut to_restart = Vec::new();
-        for relay in shape.relay_ids() {
-            let replicas: Vec<_> = shape.replicas_of(relay).collect();
-            if self.stage(relay) == Stage::Stopped {
-                self.kill(&replicas)?.into_iter().for_each(|node| tell("Stopped", node));
-            } else if replicas.iter().all(|&node| !self.is_serving(node)) {
-                for &node in &replicas {
-                    tell("Starting", node);
-                    self.start(node, Disk::Kept)?;
-                }
-                self.wait_for_service(replicas[0]).await?;
-            } else if has_new_directory {
-                to_restart.extend(replicas);
-            }
-        }
-        self.restart(&to_restart, tell).await
-    }
-
-    async fn restart(&self, nodes: &[Node], tell: impl Fn(&str, Node)) -> anyhow::Result<()> {
-        let restart = |node| {
-            tell("Restarting", node);
-            self.kill(&[node])?;
-            self.start(node, Disk::Kept).map(drop)
-        };
-        self.network().restart(nodes, READY_TIMEOUT, restart).await
+        Ok(())
     }
 
     /// Until the tower answers, or the replica's relay does.

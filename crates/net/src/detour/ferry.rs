@@ -35,8 +35,6 @@ pub struct Group {
     pub key: Secret,
     /// By index, where each of the others takes tunnels.
     pub others: BTreeMap<usize, String>,
-    /// The addresses of all that a leader dials, by link key. No tunnel leads anywhere else.
-    pub servers: BTreeMap<DhPublic, Vec<String>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,6 +60,7 @@ type Entrance = Box<dyn Fn(net::TcpStream, IpAddr) + Send + Sync>;
 
 struct Shared {
     group: Group,
+    servers: watch::Sender<BTreeMap<DhPublic, Vec<String>>>,
     runtime: Handle,
     leader: watch::Sender<Option<Leader>>,
     entrance: OnceLock<Entrance>,
@@ -79,6 +78,7 @@ impl Ferry {
         let (_running, ended) = oneshot::channel();
         let ferry = Self(Arc::new(Shared {
             group,
+            servers: watch::Sender::default(),
             runtime: runtime.handle().clone(),
             leader: watch::Sender::new(None),
             entrance: OnceLock::new(),
@@ -91,6 +91,11 @@ impl Ferry {
         }));
         thread::Builder::new().name("ferry".into()).spawn(move || runtime.block_on(ended))?;
         Ok(ferry)
+    }
+
+    /// The addresses of all that a leader dials, by link key. No tunnel leads anywhere else.
+    pub fn set_servers(&self, servers: BTreeMap<DhPublic, Vec<String>>) {
+        self.0.servers.send_replace(servers);
     }
 
     /// Callers that are being carried to an earlier leader are cut off, and so dial again.
@@ -114,7 +119,7 @@ impl Ferry {
     }
 
     pub(crate) fn server_count(&self) -> usize {
-        self.0.group.servers.len()
+        self.0.servers.borrow().len()
     }
 
     pub(crate) fn others(&self) -> impl Iterator<Item = usize> {
@@ -210,7 +215,9 @@ impl Ferry {
         drop(unknown);
         match codec::decode(&errand).map_err(io::Error::other)? {
             Errand::Out { server, place } => {
-                let address = self.0.group.servers.get(&server).and_then(|all| all.get(place));
+                let address =
+                    self.0.servers.borrow().get(&server).and_then(|it| it.get(place).cloned());
+                let address = address.as_ref();
                 let onward = connect(address.ok_or(io::ErrorKind::NotFound)?);
                 splice(tunnel, timeout(SETUP_TIMEOUT, onward).await??).await
             }

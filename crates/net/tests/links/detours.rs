@@ -29,7 +29,8 @@ async fn group(limits: Limits, followers_key: Secret, followers_address: &str) -
     for (index, private) in privates.into_iter().enumerate() {
         let others = [(1 - index, addresses[1 - index].clone())].into();
         let servers = [(key(SERVER).public(), vec![followers_address.into()])].into();
-        let ferry = Ferry::start(Group { key: [GROUP_KEY, followers_key][index], others, servers })
+        let ferry = Ferry::start(Group { key: [GROUP_KEY, followers_key][index], others })
+            .inspect(|it| it.set_servers(servers))
             .unwrap();
         ferry.set_leader(Some(Leader { index: 0, has_time: true }));
         private.board.pass_tunnels_to(ferry.clone());

@@ -4,9 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use tallyfern_admin::{self as admin, Books, LeaderStatus, RelayStatus, Role, Source, Trace};
+use tallyfern_admin::{
+    self as admin, Books, DirectoryFeed, LeaderStatus, RelayStatus, Role, Source, Trace,
+};
 use tallyfern_chain::ChainClient;
 use tallyfern_replica::{Observer, Replica};
+use tallyfern_wire::directory::Directory;
 use tallyfern_wire::features::Features;
 use tallyfern_wire::{Height, Reference};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
@@ -17,6 +20,7 @@ use crate::config::{Config, Settings};
 use crate::parts::archive::Archive;
 use crate::relay::Relay;
 use crate::sentry::Sentry;
+use crate::store::committed_directory;
 use crate::upgrade::ReceiptFiles;
 
 const QUEUED_QUESTIONS: usize = 16;
@@ -48,18 +52,18 @@ pub(crate) struct Desk {
 impl Desk {
     pub async fn open(
         config: &Config,
-        settings: &Settings,
+        (settings, feed): (&Settings, &DirectoryFeed),
         replica: &Replica,
         chain: ChainClient,
     ) -> Result<Self> {
         let (asked, questions) = mpsc::channel(QUEUED_QUESTIONS);
         let summons_blocks_left = watch::Sender::new(None);
         let is_cut_off_from_chain = watch::Sender::new(true);
-        let own = settings.directory.relay(settings.id).expect("the config was checked");
         let clerk = Clerk {
-            mates_unreached: super::ports::watch_ports(&own.addresses, config.replica),
+            mates_unreached: super::ports::watch_mates(feed, config),
             is_cut_off_from_chain: is_cut_off_from_chain.subscribe(),
             settings: settings.clone(),
+            feed: feed.clone(),
             replica: config.replica,
             replicas: config.raft_addresses.len(),
             observer: replica.observer(),
@@ -147,7 +151,9 @@ impl Desk {
 }
 
 struct Clerk {
+    /// As at the start.
     settings: Settings,
+    feed: DirectoryFeed,
     replica: usize,
     replicas: usize,
     observer: Observer,
@@ -168,6 +174,19 @@ impl Clerk {
         self.questions.send(question(asker)).await.ok()?;
         answer.await.ok()
     }
+
+    /// A leader's counts only once it is committed, as the operator's next step rests on it.
+    async fn directory_in_use(&self, leads: bool) -> Result<Arc<Directory>> {
+        let (latest, state) = (self.feed.latest(), self.observer.applied());
+        if !leads {
+            return Ok(latest.directory);
+        }
+        let committed = spawn_blocking(move || committed_directory(&state)).await??;
+        let other = committed.filter(|it| *it != *latest.signed);
+        let other = other.and_then(|it| it.verified(None).ok().cloned());
+        let earlier = other.filter(|it| latest.directory.is_later_than(it));
+        Ok(earlier.map_or(latest.directory, Arc::new))
+    }
 }
 
 impl Source for Clerk {
@@ -175,9 +194,14 @@ impl Source for Clerk {
         self.settings.features
     }
 
+    fn directory_feed(&self) -> Option<&DirectoryFeed> {
+        Some(&self.feed)
+    }
+
     async fn status(&self) -> Result<Role> {
         let (leader, standing) = (self.ask(Question::Status).await, self.observer.standing());
-        let (Settings { id, directory, .. }, state) = (&self.settings, self.observer.applied());
+        let (id, state) = (&self.settings.id, self.observer.applied());
+        let directory = self.directory_in_use(standing.in_step > 0).await?;
         let summons_blocks_left = *self.summons_blocks_left.borrow();
         let mates_unreached = self.mates_unreached.borrow().clone();
         let is_cut_off_from_chain = *self.is_cut_off_from_chain.borrow();
@@ -205,7 +229,7 @@ impl Source for Clerk {
     }
 
     async fn books(&self) -> Result<Option<Books>> {
-        self.auditor.books(&self.observer, &self.settings).await
+        self.auditor.books(&self.observer, &self.settings.under(self.feed.latest())).await
     }
 
     async fn trace(&self, reference: Reference) -> Result<Trace> {

@@ -10,17 +10,11 @@ use crate::{Config, Node, Settings};
 
 const LOOKS_A_MINUTE: usize = (60_000 / LOOK_EVERY.as_millis()) as usize;
 
-pub(super) fn start_ferry(
-    config: &Config,
-    Settings { directory, seed, .. }: &Settings,
-) -> io::Result<Ferry> {
+pub(super) fn start_ferry(config: &Config, Settings { seed, .. }: &Settings) -> io::Result<Ferry> {
     let replicas = config.raft_addresses.iter().cloned().enumerate();
-    let relays = directory.relays.iter().map(|it| (it.link_key, it.addresses.clone()));
-    let towers = directory.towers.iter().map(|it| (it.link_key, vec![it.address.clone()]));
     Ferry::start(Group {
         key: seed.derive("ferry key", &[]),
         others: replicas.filter(|(index, _)| *index != config.replica).collect(),
-        servers: relays.chain(towers).collect(),
     })
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallyfern_chain::ChainClient;
+use tallyfern_chain::{ChainAddresses, ChainClient};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
@@ -11,7 +11,9 @@ use crate::timing::LONGEST_TIP_READ_MS;
 
 /// Answers each `Cleared::read_tip`, on links of its own so that none waits behind a broadcast.
 /// A late answer is passed on too, as it shows how far away the chain is.
-pub(super) fn read_tips(address: &str) -> (watch::Sender<u64>, mpsc::Receiver<Input>) {
+pub(super) fn read_tips(
+    address: impl Into<ChainAddresses>,
+) -> (watch::Sender<u64>, mpsc::Receiver<Input>) {
     let chain = ChainClient::patient(address);
     let ((questions, mut asked), (answers, answered)) = (watch::channel(0), mpsc::channel(1));
     tokio::spawn(async move {
@@ -41,7 +43,7 @@ mod tests {
     #[tokio::test]
     async fn the_tip_is_read_though_a_new_link_takes_longer_than_a_read_may() {
         let chain = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (questions, mut answers) = read_tips(&chain.local_addr().unwrap().to_string());
+        let (questions, mut answers) = read_tips(chain.local_addr().unwrap().to_string());
         questions.send_replace(7);
         let (stream, _) = chain.accept().await.unwrap();
         // Two round trips of 1.8 s.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 use std::{io, thread};
 
-use tallyfern_chain::ChainClient;
+use tallyfern_chain::{ChainAddresses, ChainClient};
 use tallyfern_net::{Ferry, Leader, Switchboard};
 use tallyfern_replica::{Liaison, Vitals};
 use tokio::runtime::Builder;
@@ -60,8 +60,8 @@ pub(super) async fn keep_reporting(
     switchboard: Switchboard,
     ferry: Ferry,
     mut cpu: CpuMeter,
-    leading: watch::Receiver<Option<Leading>>,
-    chain_address: String,
+    (leading, is_outdated): (watch::Receiver<Option<Leading>>, watch::Receiver<bool>),
+    chain_address: ChainAddresses,
     is_cut_off: watch::Sender<bool>,
 ) {
     let (timer, chain) = watch::channel(ChainTimes::default());
@@ -87,7 +87,8 @@ pub(super) async fn keep_reporting(
         let most_ms = pages.most_chain_ms(leading.map_or(0, |it| it.page_bytes));
         let chain_ms = chain.borrow().ms().clamp(least_ms, most_ms);
         let has_time = leading.is_some_and(|it| it.has_time && it.at.elapsed() < SILENT_FOR);
-        replica.report(Vitals { chain_ms, millicores, is_starved, has_time });
+        let is_outdated = *is_outdated.borrow();
+        replica.report(Vitals { chain_ms, millicores, is_starved, has_time, is_outdated });
         // A follower that has a leader sees no commits, and takes no phones.
         let unseen = if standing.leader.is_some() { Duration::ZERO } else { Duration::MAX };
         let network = jams.look(chain.borrow().reads(), leading.map_or(unseen, |it| it.commit));
@@ -131,7 +132,7 @@ impl ChainTimes {
 }
 
 /// While an answer is late it asks on new links too, so that one dead link does not count.
-async fn time_chain(address: String, times: watch::Sender<ChainTimes>) {
+async fn time_chain(address: ChainAddresses, times: watch::Sender<ChainTimes>) {
     let (mut kept, mut steady_reads) = (None, 0);
     while !times.is_closed() {
         times.send_modify(|it| it.awaited_since = Some(Instant::now()));
@@ -145,7 +146,7 @@ async fn time_chain(address: String, times: watch::Sender<ChainTimes>) {
                     break answered;
                 },
                 _ = tries.tick() => {
-                    reads.spawn(time_read(kept.take().unwrap_or_else(|| ChainClient::new(&address))));
+                    reads.spawn(time_read(kept.take().unwrap_or_else(|| ChainClient::new(address.clone()))));
                 }
             }
         };

@@ -72,6 +72,11 @@ impl Relay {
         self.parts.wakes.begin_reminders(self.parts.chain.height(), self.parts.settings.margins());
     }
 
+    /// For a later directory that changes nothing from which a part was made.
+    pub(crate) fn replace_settings(&mut self, settings: Settings) {
+        self.parts.settings = settings;
+    }
+
     pub(crate) fn into_sentry(mut self) -> Self {
         self.parts.context.is_sentry = true;
         self

@@ -5,6 +5,7 @@
 
 mod cache;
 mod calendar;
+mod directory;
 mod groups;
 mod indexer;
 mod keys;
@@ -27,6 +28,7 @@ use tallyfern_wire::codec::DecodeError;
 use tallyfern_wire::{Height, RelayId};
 
 pub(crate) use self::calendar::Calendar;
+pub(crate) use self::directory::{ReloadMark, committed_directory, directory_batch};
 pub(crate) use self::groups::{Groups, tags_at};
 pub(crate) use self::indexer::{Indexer, Progress};
 pub(crate) use self::keys::LetterKey;

@@ -10,6 +10,9 @@ pub enum Prefix {
     NoteCounts = b'(',
     Namesakes = b')',
     Statements = b'{',
+    /// The leader's directory. Its driver writes this and the next.
+    Directory = b'*',
+    Reloads = b'/',
     LetterQuotas = b'[',
     FirstOwnBreach = b'+',
     Endings = b'|',

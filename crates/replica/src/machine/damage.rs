@@ -84,7 +84,7 @@ impl Machine {
     }
 
     pub(super) fn defers_to_sound_replicas(&self) -> bool {
-        (self.damage.is_some() || self.is_owner_hung())
+        (self.damage.is_some() || self.is_owner_hung() || self.fitness.vitals.is_outdated)
             && self.node.raft.election_elapsed < STANDS_AFTER_TICKS
     }
 

@@ -28,6 +28,8 @@ pub struct Vitals {
     pub is_starved: bool,
     /// It serves as the leader, and keeps up with its work.
     pub has_time: bool,
+    /// It cannot run on the directory that an earlier leader has committed.
+    pub is_outdated: bool,
 }
 
 impl Vitals {
@@ -37,6 +39,7 @@ impl Vitals {
 /// Why a leader hands over, the most pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Cause {
+    OldDirectory,
     Damage,
     NoChain,
     SlowChain,
@@ -56,6 +59,7 @@ impl Cause {
 impl fmt::Display for Cause {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
+            Self::OldDirectory => "it could not take the latest directory",
             Self::Damage => "its store was damaged",
             Self::NoChain => "the chain did not answer it",
             Self::SlowChain => "the chain was slow to answer it",
@@ -101,6 +105,7 @@ impl Fitness {
         let falls_behind = own.is_starved && !own.has_time;
         let is_calm = own.has_time && !own.is_starved && !heir.is_resting;
         let causes = [
+            (Cause::OldDirectory, own.is_outdated),
             (Cause::Damage, !self.is_sound),
             (Cause::NoChain, lacks_chain(own) && theirs.chain_ms < USABLE_CHAIN_MS),
             (Cause::SlowChain, is_slower && own.chain_ms > self.disk_ms),
@@ -111,7 +116,8 @@ impl Fitness {
             ),
             (Cause::Order, is_as_quick && is_earlier && is_calm && has_as_many_cores),
         ];
-        let can_serve = heir.is_sound && (!lacks_chain(theirs) || !self.is_sound);
+        let can_serve =
+            heir.is_sound && !theirs.is_outdated && (!lacks_chain(theirs) || !self.is_sound);
         causes.into_iter().find(|&(_, holds)| holds && can_serve).map(|(cause, _)| cause)
     }
 }

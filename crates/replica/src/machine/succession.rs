@@ -171,7 +171,7 @@ impl Machine {
             Cause::Order => *order_ticks >= ORDER_TICKS + self.run % ORDER_SPREAD_TICKS,
             Cause::BusyMachine => *trouble_ticks * u64::from(haste) >= own_turn_ticks,
             Cause::SlowChain if !is_whole => *trouble_ticks >= own_turn_ticks,
-            Cause::Damage => true,
+            Cause::OldDirectory | Cause::Damage => true,
             _ => *trouble_ticks >= PATIENCE_TICKS,
         };
         if !is_due {

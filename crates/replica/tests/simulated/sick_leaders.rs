@@ -81,7 +81,13 @@ fn slowness_that_goes_with_the_lead_moves_it_ever_more_rarely() {
     assert!(first <= 12 && second <= 3, "{first} and {second}");
 }
 
-const SOUND: Vitals = Vitals { chain_ms: 1, millicores: 4000, is_starved: false, has_time: false };
+const SOUND: Vitals = Vitals {
+    chain_ms: 1,
+    millicores: 4000,
+    is_starved: false,
+    has_time: false,
+    is_outdated: false,
+};
 const NO_CHAIN: Vitals = Vitals { chain_ms: Vitals::NO_ANSWER_MS, ..SOUND };
 const CALM: Vitals = Vitals { has_time: true, ..SOUND };
 

@@ -1,6 +1,5 @@
 //! How a follower passes its callers on to the leader.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::net::{self, IpAddr};
@@ -28,7 +27,6 @@ pub(super) fn start_ferry(replicas: &Replicas, port: mpsc::Sender<Carried>) -> i
     let ferry = Ferry::start(Group {
         key: replicas.key.derive("ferry key", &[]),
         others: all.filter(|(index, _)| *index != replicas.index).collect(),
-        servers: BTreeMap::new(),
     })?;
     // A follower that finds no place dials again.
     ferry.set_entrance(Box::new(move |tunnel, caller| _ = port.try_send((tunnel, caller))));

@@ -183,6 +183,10 @@ impl<S: Store> Archive<S> {
         Self { relays: relays.max(1) as u64, ..self }
     }
 
+    pub fn share_anew(&mut self, quotas: Quotas, relays: usize) {
+        (self.quotas, self.relays) = (quotas, relays.max(1) as u64);
+    }
+
     fn new(store: S, totals: Totals, quotas: Quotas) -> Self {
         Self {
             staged: Staged::new(store),

@@ -45,6 +45,10 @@ impl DiaryDesk {
         Self { directory, link_key, is_retiring, pair_keys, waiting, answers, excerpts }
     }
 
+    pub fn set_directory(&mut self, directory: Arc<Directory>) {
+        self.directory = directory;
+    }
+
     /// Tells whether this asker may ask such a thing.
     pub fn handle<S: Store>(
         &mut self,

@@ -3,12 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tallyfern_admin::{Role, Source, Tally, TowerStatus};
+use tallyfern_admin::{DirectoryFeed, Role, Source, Tally, TowerStatus};
 use tallyfern_chain::ChainClient;
 use tallyfern_wire::crypto::VerifyKey;
 use tokio::sync::{mpsc, oneshot};
-
-use crate::Settings;
 
 const QUEUED_QUESTIONS: usize = 16;
 /// The status matters most when the chain is away.
@@ -20,17 +18,23 @@ pub(super) struct Clerk {
     questions: mpsc::Sender<Question>,
     chain: ChainClient,
     coin_key: VerifyKey,
+    feed: DirectoryFeed,
 }
 
 impl Clerk {
-    pub fn new(settings: &Settings) -> (Self, mpsc::Receiver<Question>) {
+    pub fn new(feed: &DirectoryFeed) -> (Self, mpsc::Receiver<Question>) {
         let (questions, asked) = mpsc::channel(QUEUED_QUESTIONS);
-        let chain = ChainClient::new(&settings.directory.chain);
-        (Self { questions, chain, coin_key: settings.seed.coin_key().public() }, asked)
+        let chain = ChainClient::new(feed.chain());
+        let coin_key = feed.latest().seed.coin_key().public();
+        (Self { questions, chain, coin_key, feed: feed.clone() }, asked)
     }
 }
 
 impl Source for Clerk {
+    fn directory_feed(&self) -> Option<&DirectoryFeed> {
+        Some(&self.feed)
+    }
+
     async fn status(&self) -> Result<Role> {
         let coins = tokio::time::timeout(CHAIN_PATIENCE, self.chain.coins(&self.coin_key)).await;
         let coins = coins.ok().and_then(Result::ok);

@@ -2,6 +2,7 @@
 
 mod admin;
 mod chain;
+mod listings;
 mod lobby;
 mod salvage;
 mod shift;
@@ -16,13 +17,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use shift::{Ending, Shift};
-use tallyfern_net::{Dial, Event, Limits, OwnKeys, Switchboard, event_loop};
-use tallyfern_wire::codec;
-use tokio::sync::{mpsc, oneshot};
+use tallyfern_admin::DirectoryFeed;
+use tallyfern_net::{Dial, Event, Limits, Switchboard, event_loop};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
-use crate::settings::Role;
 use crate::store::DiskStore;
 use crate::{Config, Input, Settings, StoreError, Tower};
 
@@ -50,6 +50,8 @@ pub struct Server {
 /// What outlasts the reopening of a store.
 struct Post {
     settings: Settings,
+    later_settings: watch::Receiver<Settings>,
+    feed: DirectoryFeed,
     data_dir: PathBuf,
     /// It has taken too long, so the tower watches from what it can read meanwhile.
     opening: Option<JoinHandle<Opened>>,
@@ -63,22 +65,28 @@ struct Post {
 
 impl Server {
     pub async fn start(config: Config) -> Result<Self> {
-        let settings = config.settings()?;
+        let (feed, mut later_settings) = listings::follow(&config).await?;
+        let settings = later_settings.borrow_and_update().clone();
         let mut opening = None;
         let opened = open(&settings, &config.data_dir, false, &mut opening).await?;
         let opened = opened.context(unusable(&config.data_dir))?;
         let (id, records) = (settings.id, opened.0.stats().records);
-        let (clerk, questions) = admin::Clerk::new(&settings);
+        let (clerk, questions) = admin::Clerk::new(&feed);
         let ((stop, stopped), (ending, ended)) = (oneshot::channel(), oneshot::channel());
         let (listening, bound) = oneshot::channel();
         let (wanted, data_dir) = (config.listen, config.data_dir.clone());
         let serving = async move {
             let (switchboard, links) = Switchboard::new();
-            let address = listen(&switchboard, &wanted, &settings).await?;
+            let roles = later_settings.clone();
+            let limits_for = move |key: &_| Some(roles.borrow().limits_for(key));
+            let address =
+                switchboard.listen_for_phones(&wanted, settings.own_keys(), limits_for).await?;
             listening.send(address).ok();
             let (writers, mut waiting) = mpsc::unbounded_channel();
             let post = Post {
                 settings,
+                later_settings,
+                feed,
                 data_dir,
                 opening,
                 switchboard,
@@ -117,20 +125,11 @@ impl Server {
     }
 }
 
-async fn listen(board: &Switchboard, address: &str, settings: &Settings) -> Result<SocketAddr> {
-    let roles = settings.clone();
-    let limits_for = move |key: &_| match roles.role_of(key) {
-        Role::Phone => Some(Limits::phones()),
-        Role::Relay(_) | Role::Mate(_) | Role::Heir => Some(Limits::towers()),
-    };
-    let redirection = settings.signed_directory.as_deref().map(codec::encode).unwrap_or_default();
-    let keys = OwnKeys { keys: settings.link_keys.clone(), redirection };
-    Ok(board.listen_for_phones(address, keys, limits_for).await?)
-}
-
 impl Post {
     async fn serve(mut self, mut opened: (Tower<DiskStore>, DiskStore)) -> Result<()> {
         'serving: loop {
+            // A slow opening began with earlier ones.
+            _ = opened.0.take_settings(self.settings.clone());
             self.dial_mates(&mut opened.0);
             let mut failure = match Shift::work(&mut self, opened).await {
                 Ok(Ending::Stopped) => break,

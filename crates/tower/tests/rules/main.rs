@@ -20,6 +20,7 @@ mod late_rungs;
 mod lookups;
 mod pins;
 mod quotas;
+mod relisting;
 mod repair;
 mod rig;
 mod schedules;

@@ -376,7 +376,7 @@ impl Phone {
     fn start_coverage(&mut self) {
         (self.clock, self.errands) = (Clock::now(), Errands::default());
         self.standstill = Standstill::new();
-        if self.chain.addresses() != self.directory().chain {
+        if *self.chain.addresses() != self.directory().chain {
             self.chain = ChainClient::on_phone(&self.directory().chain);
         }
         self.radio = Some(Radio::new(self.chain.clone()));

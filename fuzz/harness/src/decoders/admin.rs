@@ -70,6 +70,7 @@ pub fn answer(dice: &mut Dice) -> Option<()> {
     let status = |role| {
         let version = "1".into();
         serde_json::to_string(&Status {
+            directory_refusal: Some("refuses directory 2".into()),
             fsync_ms: 0,
             usage: Default::default(),
             features: Default::default(),

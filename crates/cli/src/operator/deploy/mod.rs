@@ -174,8 +174,8 @@ fn operation<'a>(
     })
 }
 
-fn apply_everywhere(deployment: &Deployment, options: &Options) -> anyhow::Result<()> {
-    block_on(operation(deployment, options, &local::this_program()?)?.apply(&deployment.nodes()))
+fn spread_directory(deployment: &Deployment, options: &Options) -> anyhow::Result<()> {
+    block_on(operation(deployment, options, &local::this_program()?)?.spread_directory())
 }
 
 async fn operate(deployment: &Deployment, options: &Options) -> anyhow::Result<String> {

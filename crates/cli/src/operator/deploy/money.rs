@@ -11,7 +11,7 @@ use tallyfern_wire::currency::{TypedAmount, shown};
 use tallyfern_wire::directory::FeeRate;
 
 use super::options::{Key, Options};
-use super::{apply_everywhere, block_on};
+use super::{block_on, spread_directory};
 use crate::arguments;
 use crate::terminal::say;
 
@@ -53,10 +53,10 @@ impl Fee {
         let rate = FeeRate { base, parts_per_million: self.ppm };
         deployment.check_is_running(relay)?;
         deployment.record_settings()?;
-        apply_everywhere(deployment, options)?;
+        spread_directory(deployment, options)?;
         while block_on(deployment.step_fee(relay, rate, self.grace_days, &key))? {
             say(format_args!("Taking directory {} to every node", deployment.directory().serial))?;
-            apply_everywhere(deployment, options)?;
+            spread_directory(deployment, options)?;
         }
         Ok(format!("Done. {relay} charges {} and {} ppm of each payment.", money(base), self.ppm))
     }
@@ -107,7 +107,7 @@ impl Withdraw {
         let wish = WithdrawalWish { id: id.clone(), relay, amount, to, replaces: self.replace };
         deployment.record_settings()?;
         // This also refuses an outdated plan, which may lack the id.
-        apply_everywhere(deployment, options)?;
+        spread_directory(deployment, options)?;
         let order = block_on(deployment.order_withdrawal(&wish, &key))?;
         let amount = shown(order.amount, currency.as_ref());
         let later = deployment.withdrawal_after(id, relay);
@@ -116,7 +116,7 @@ impl Withdraw {
             "Withdrawal {id} {tense} ordered: {amount} from {relay} to {}",
             self.address
         ))?;
-        apply_everywhere(deployment, options)?;
+        spread_directory(deployment, options)?;
         let deadline = Instant::now() + Duration::from_secs(options.wait.into());
         loop {
             match block_on(deployment.withdrawal_end(&order)) {

@@ -50,7 +50,7 @@ pub enum Command {
     Init(Init),
     /// Show each node's host and addresses.
     List,
-    /// Install on the hosts, start what does not run, and restart what has an older directory.
+    /// Install on the hosts, start what does not run, and wait until all have the directory.
     Apply(Nodes),
     /// Start nodes, and wait until they are well.
     Start(Nodes),

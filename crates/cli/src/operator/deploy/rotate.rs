@@ -1,4 +1,4 @@
-//! `deploy rotate`: replacing keys, with as many rolling restarts as that takes.
+//! `deploy rotate`: replacing keys, in as many directories as that takes.
 
 use std::path::PathBuf;
 
@@ -7,7 +7,7 @@ use clap::Args;
 use tallyfern_deploy::deployment::Deployment;
 
 use super::options::{Key, Options};
-use super::{apply_everywhere, block_on, shell};
+use super::{block_on, shell, spread_directory};
 use crate::terminal::say;
 
 #[derive(Args)]
@@ -34,7 +34,7 @@ pub struct Rotate {
 
 impl Rotate {
     pub fn run(&self, deployment: &mut Deployment, options: &Options) -> anyhow::Result<String> {
-        let apply = |deployment: &Deployment| apply_everywhere(deployment, options);
+        let apply = |deployment: &Deployment| spread_directory(deployment, options);
         let is_authority = |name: &String| name.eq_ignore_ascii_case("authority");
         if let Some(new_key) = &self.new_key {
             ensure!(self.names.iter().all(is_authority), "--new-key goes with `authority` alone");

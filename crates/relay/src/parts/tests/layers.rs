@@ -3,7 +3,7 @@
 use tallyfern_borrows::shape::{fields_of_callees, tangled};
 
 use crate::fixtures::parts;
-use crate::store::Stored;
+use crate::store::{Prefix, Stored};
 
 #[test]
 fn no_top_module_and_no_part_is_in_a_cycle_of_imports() {
@@ -15,7 +15,8 @@ fn no_top_module_and_no_part_is_in_a_cycle_of_imports() {
 fn each_prefix_is_written_by_one_table() {
     let variants = include_str!("../../store/prefix.rs").split("= b'").skip(1);
     let mut declared = Vec::from_iter(variants.map(|rest| rest.as_bytes()[0] as char));
-    let mut written = Vec::new();
+    // These two are the driver's.
+    let mut written = Vec::from([Prefix::Directory, Prefix::Reloads].map(|it| it as u8 as char));
     parts().visit_tables(&mut |table| {
         written.extend(table.prefixes().iter().map(|&it| it as u8 as char))
     });
