@@ -19,7 +19,6 @@ mod overview;
 mod payment;
 mod places;
 mod quorum;
-mod recovering;
 mod regrouping;
 mod rolling;
 mod search;

@@ -266,7 +266,7 @@ impl Running {
         Self::new(child.stdout.take().unwrap(), child)
     }
 
-    pub fn new(output: impl Read + Send + 'static, child: Child) -> Self {
+    fn new(output: impl Read + Send + 'static, child: Child) -> Self {
         Self { child, lines: BufReader::new(Box::new(output) as Box<_>).lines() }
     }
 

@@ -23,7 +23,6 @@ mod receipts;
 mod rehearsal;
 mod remote;
 mod replacing;
-mod replicas;
 mod rotation;
 mod running;
 mod sealed;

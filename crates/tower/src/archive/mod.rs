@@ -1,6 +1,5 @@
 //! All that a tower keeps: records, on a shelf for each tag and writer, and spent tags.
 
-mod checks;
 mod closings;
 mod copies;
 mod damaged;
@@ -21,7 +20,6 @@ mod unstamped;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use checks::Checks;
 pub(crate) use closings::{Closing, Spent};
 pub use copies::Copies;
 pub use damaged::Salvaged;
@@ -98,9 +96,6 @@ pub(crate) struct Totals {
     pub is_sealed: bool,
     #[serde(with = "upgrade::added")]
     growth: Growth,
-    /// The last block that it has not read, if it began near the tip.
-    #[serde(with = "upgrade::added_since_0_8")]
-    start: Option<Cursor>,
 }
 
 impl Totals {
@@ -118,7 +113,6 @@ impl Totals {
             records_since: Height::MAX,
             is_sealed: false,
             growth: Growth::default(),
-            start: None,
         }
     }
 
@@ -164,7 +158,6 @@ pub(crate) struct Archive<S> {
     allotments: Allotments,
     shelves: Cache<ShelfName, Shelf>,
     spent: Cache<Tag, Option<Spent>>,
-    checks: Checks,
     pub keyless: Keyless,
     /// The mark at which every key that a mate has been promised is on disk, and the seal.
     pub keys_mark: u64,
@@ -204,7 +197,6 @@ impl<S: Store> Archive<S> {
             allotments: Allotments::new(),
             shelves: Cache::new(CACHED_CHANNELS),
             spent: Cache::new(CACHED_CHANNELS),
-            checks: Checks::new(),
             keyless: Keyless::default(),
             keys_mark: 0,
             grown: Vec::new(),
