@@ -16,8 +16,8 @@ const REMEMBERED_COMMITS: usize = 4096;
 const PERIOD_MS: u64 = 40_000;
 /// A phone that leaves sooner has not given up, and its wait says nothing.
 const GIVEN_UP_MS: u64 = 3000;
-/// A session with more watches is looked at less often, so that a backlog costs no more.
-const WATCHES_READ_EACH_MS: u64 = 8;
+/// Each further watch of a session puts its next look off by 1 ms, so that a backlog costs no more.
+const WATCHES_READ_EACH_TURN: u64 = 8;
 /// Offers can come that are never answered.
 const MAX_TIMED_OFFERS: usize = 2 * MAX_BATCH;
 
@@ -212,7 +212,7 @@ impl Stopwatches {
             watches.payments[goal as usize].retain(|hash, watch| goes_on(watch, stage(goal, hash)));
         }
         let count = watches.payments.iter().map(BTreeMap::len).sum::<usize>() as u64;
-        watches.next_look_ms = now_ms + count / WATCHES_READ_EACH_MS;
+        watches.next_look_ms = now_ms + count.saturating_sub(WATCHES_READ_EACH_TURN);
         if count == 0 && watches.opening.is_none() {
             self.sessions.remove(&connection);
         }
