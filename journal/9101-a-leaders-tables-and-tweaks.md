@@ -25,7 +25,7 @@ A process makes the table only after 2,000 keys, so a phone does not pay for it.
 | A tweak from the table | | | 9 | Taken |
 
 **Not changed.** `cover()` is no longer read for each offer: the headroom has kept it since this release's work on funds.
-A payment still writes 57 rows if each input has a turn of its own, of which 13 are its channels and 15 its two records. The others are indexes that a new leader needs in order to serve at once.
+In the simulator's traffic, where nearly each input has a turn of its own, leaders still write 57 rows for a payment, and allocate 680 times. A payment that travels alone writes its channels 13 times and its two records 15 times. Most other rows are indexes that a new leader needs in order to serve at once.
 The earlier prototype that applied every 5 s and compressed nothing gained 2%, which bounds what fewer rows could save the replicas. A channel is still stored whole, so a payer with thousands of holds still writes all of them in each step.
 
 `relays_do_no_more_for_a_payment_than_their_best_so_far` holds the rows, bytes and allocations. Journal 9103 has the times.
