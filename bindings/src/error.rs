@@ -99,6 +99,8 @@ impl From<Error> for WalletError {
             | Error::NoTicket(_)
             | Error::TooLateToCancel(_)
             | Error::UnknownPayment(_) => Self::BadInput,
+            Error::Lookup(cause) if cause.may_pass() => Self::NotReady,
+            Error::Lookup(_) => Self::BadInput,
             Error::Sale(cause) if cause.is_clash() => Self::IdTaken,
             Error::Sale(_) => Self::BadInput,
             Error::Purse(PurseError::Empty | PurseError::Short(_) | PurseError::NoChange(_)) => {

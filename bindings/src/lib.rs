@@ -11,6 +11,7 @@ mod keystore;
 mod log_thread;
 mod logging;
 mod making;
+mod numbers;
 mod online;
 mod purse;
 mod records;

@@ -40,6 +40,9 @@ pub struct SaleDetails {
     refund_of: Option<String>,
     /// For a note: the reference of its sale.
     part_of: Option<String>,
+    /// The phone's or till's number that this wallet has paid.
+    #[uniffi(default = None)]
+    payee_number: Option<String>,
 }
 
 impl From<phone::SaleDetails> for SaleDetails {
@@ -50,6 +53,7 @@ impl From<phone::SaleDetails> for SaleDetails {
             wallet: it.wallet,
             order: it.order.map(|order| order.to_string()),
             refund_of: it.refund_of.map(|sale| sale.to_string()),
+            payee_number: it.payee_number.map(|number| number.to_string()),
             part_of: it.part_of.map(|sale| sale.to_string()),
         }
     }

@@ -52,6 +52,16 @@ impl Wallet {
         Ok(self.phone.begin_call()?.lock(&self.reader))
     }
 
+    /// On the phone's runtime, this thread would also run a sync's sockets.
+    pub fn wait_apart<T>(&self, work: impl Future<Output = T>) -> Result<T, WalletError> {
+        let runtime = Builder::new_current_thread().enable_all().build();
+        let runtime = runtime.map_err(|it| WalletError::Storage(it.to_string()))?;
+        let done = runtime.block_on(work);
+        // A name server may still be silent.
+        runtime.shutdown_background();
+        Ok(done)
+    }
+
     pub fn announce_events(&self) {
         self.has_events.send_replace(());
     }

@@ -53,6 +53,8 @@ enum Command {
     Deploy(operator::deploy::Options),
     /// Show or change the network's rules for its customers.
     Policy(operator::policy::Options),
+    /// Keep the register of phone numbers and till numbers, and answer phones from it.
+    Registrar(operator::registrar::Options),
     /// Show how a running network is: leaders, slack, held payments, funds, towers and breaches.
     Status(operator::status::Options),
     /// Show what the relays have earned, spent and lost, and check that against what they hold.
@@ -118,6 +120,7 @@ impl Command {
             Self::Groups(options) => groups::run(&options),
             Self::Deploy(options) => operator::deploy::run(&options),
             Self::Policy(options) => operator::policy::run(&options),
+            Self::Registrar(options) => operator::registrar::run(&options),
             Self::Status(options) => operator::status::run(&options),
             Self::Books(options) => operator::books::run(&options),
             Self::Payment(options) => operator::payment::run(&options),

@@ -8,10 +8,11 @@ mod doubts;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wallet::phone::{BatchId, Error, PaymentSummary, Phone, Store};
+use tallyfern_wallet::phone::{BatchId, Error, Payees, PaymentSummary, Phone, Store};
 use tallyfern_wallet::{Expiry, Order, OrderId};
 use tallyfern_wire::currency::{Currency, shown};
 use tallyfern_wire::limits::MAX_HOLDS;
+use tallyfern_wire::request::PaymentRequest;
 use tallyfern_wire::sale::Bill;
 use tallyfern_wire::{Amount, codec};
 use utoipa::ToSchema;
@@ -38,6 +39,22 @@ pub struct Row {
 }
 
 impl Row {
+    /// A slip in a number pays a stranger, so its row must have the name that is registered.
+    pub(crate) fn request(
+        payees: &Payees,
+        to: &str,
+        name: &str,
+    ) -> Result<PaymentRequest, Refusal> {
+        let request = payees.request(to, None)?;
+        match request.invoice.listing() {
+            Some(_) if name.trim().is_empty() => Err(Refusal::invalid(
+                "a row with a number needs a name, which is checked against the registrar's",
+            )),
+            Some(_) => Ok(payees.request(to, Some(name))?),
+            None => Ok(request),
+        }
+    }
+
     fn purpose(&self) -> (Amount, &str, Option<&Bill>) {
         (self.terms.amount, &self.terms.memo, self.terms.invoice.bill())
     }

@@ -19,7 +19,7 @@ pub struct History {
 #[derive(Serialize, ToSchema)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 enum Line {
-    Payment(Payment),
+    Payment(Box<Payment>),
     Transfer(DatedTransfer),
 }
 
@@ -68,7 +68,9 @@ pub fn page(office: &Office, store: &Store, selection: &Selection) -> Result<His
     let is_full = lines.len() == selection.limit as usize;
     let next = lines.last().map(HistoryLine::number).filter(|_| is_full);
     let show = |line| match line {
-        HistoryLine::Payment(entry) => Payment::of(office, entry).map(Line::Payment),
+        HistoryLine::Payment(entry) => {
+            Payment::of(office, entry).map(|it| Line::Payment(it.into()))
+        }
         HistoryLine::Transfer { created_ms, transfer } => {
             let (time, transfer) =
                 (Time::from_unix_ms(created_ms), Transfer::of(office, transfer)?);

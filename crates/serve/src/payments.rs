@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wallet::phone::{PaymentStatus, PaymentSummary, Phone, Store};
+use tallyfern_wallet::phone::{Payees, PaymentStatus, PaymentSummary, Phone, Store};
 use tallyfern_wallet::{AskedId, Expiry, Life, Lifetime, Order, PayError, Span};
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::{DhKey, Secret};
@@ -22,8 +22,10 @@ use crate::{Key, Office, Refusal, Time, Units};
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct NewPayment {
-    /// The payee's invoice, or a request.
-    to: String,
+    /// The payee's invoice, a request, a phone number or a till number.
+    pub to: String,
+    /// Pay a number only if it is registered to this name.
+    pub name: Option<String>,
     /// It is needed unless the request names one, and must then agree.
     amount: Option<AmountText>,
     /// Up to 140 bytes, which only the payee can read. The default is the request's.
@@ -35,8 +37,13 @@ pub(crate) struct NewPayment {
 }
 
 impl NewPayment {
-    pub fn read(self, directory: &Directory) -> Result<(Terms, Lifetime), Refusal> {
-        let terms = Terms::read(&self.to, self.amount, self.memo, directory.currency.as_ref())?;
+    pub fn read(
+        self,
+        payees: &Payees,
+        directory: &Directory,
+    ) -> Result<(Terms, Lifetime), Refusal> {
+        let request = payees.request(&self.to, self.name.as_deref())?;
+        let terms = Terms::read(request, self.amount, self.memo, directory.currency.as_ref())?;
         Ok((terms, lifetime(self.collect_within, directory)?))
     }
 }
@@ -58,13 +65,12 @@ pub struct Terms {
 }
 
 impl Terms {
-    /// `to` is an invoice or a request, which gives what the other two leave out.
+    /// The request gives what the other two leave out.
     pub(crate) fn new(
-        to: &str,
+        request: PaymentRequest,
         amount: Option<Amount>,
         memo: Option<String>,
     ) -> Result<Self, Refusal> {
-        let request: PaymentRequest = to.parse().map_err(Refusal::invalid)?;
         let amount = request.amount_to_pay(amount).map_err(Refusal::invalid)?;
         // The wallet would find it only as it queues the payment, after a batch's other checks.
         static ANY_KEY: LazyLock<DhKey> = LazyLock::new(|| DhKey::new(Secret::random()));
@@ -75,12 +81,12 @@ impl Terms {
     }
 
     pub(crate) fn read(
-        to: &str,
+        request: PaymentRequest,
         amount: Option<AmountText>,
         memo: Option<String>,
         currency: Option<&Currency>,
     ) -> Result<Self, Refusal> {
-        Self::new(to, amount.map(|it| it.worth(currency)).transpose()?, memo)
+        Self::new(request, amount.map(|it| it.worth(currency)).transpose()?, memo)
     }
 
     pub(crate) fn order(self, id: u64, expiry: Expiry) -> Order {
@@ -207,6 +213,8 @@ pub(crate) struct Payment {
     /// When its payer says that it made it.
     sold: Time,
     party_name: Option<Name>,
+    /// The phone's or till's number that was paid.
+    payee_number: Option<String>,
     /// Tells the other party's wallet from others.
     party: Option<String>,
     order: Option<Key>,
@@ -260,6 +268,7 @@ impl Payment {
             reason: it.reason,
             sold: Time::from_unix_ms(it.sale.sold_ms),
             party_name: it.sale.name.map(Name::from),
+            payee_number: it.sale.payee_number.map(|number| number.to_string()),
             party: it.sale.wallet,
             order: it.sale.order.as_ref().map(Key::from),
             refund_of: it.sale.refund_of.map(|sale| sale.to_string()),

@@ -156,6 +156,8 @@ impl From<Error> for Refusal {
             }
             Error::Purse(PurseError::Made(_)) => Code::KeyTaken,
             Error::Purse(_) => Code::Invalid,
+            Error::Lookup(cause) if cause.may_pass() => Code::NotReady,
+            Error::Lookup(_) => Code::Invalid,
             Error::Sale(cause) if cause.is_clash() => Code::KeyTaken,
             Error::Sale(SaleError::NotReceived(_)) => Code::NotFound,
             Error::Sale(SaleError::NotWholeYet) => Code::NotReady,

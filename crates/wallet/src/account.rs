@@ -12,6 +12,7 @@ use crate::effects::Effects;
 use crate::parts::Parts;
 use crate::parts::chain::unburied::Unburied;
 use crate::parts::channels::ChannelsRecord;
+use crate::parts::contacts::Contacts;
 use crate::parts::diary::Diary;
 use crate::parts::funds::FundsRecord;
 use crate::parts::link::history::LinkHistoryRecord;
@@ -114,6 +115,8 @@ layout! {
     awaits_diary: bool = recovery.awaits_diary,
     #[serde(with = "upgrade::added_since_0_8")]
     given_up: BTreeSet<RelayId> = recovery.given_up,
+    #[serde(with = "upgrade::added_since_0_8")]
+    contacts: Contacts = contacts,
 }
 
 impl Account {
@@ -160,6 +163,7 @@ impl Account {
             purses: PursesRecord::default(),
             till: TillRecord::default(),
             profile: DatedProfile::default(),
+            contacts: Contacts::default(),
         }
     }
 }
@@ -182,6 +186,7 @@ macro_rules! each_stored {
             $parts.backup_starts.$method(),
             $parts.wake_token.$method(),
             $parts.profile.$method(),
+            $parts.contacts.$method(),
             $parts.accepted.$method(),
             $parts.purses.$method(),
             $parts.till.$method(),
@@ -247,6 +252,7 @@ impl Parts {
             backup_starts: Stored::new(account.backup_starts),
             wake_token: Stored::new(account.wake_token),
             profile: Stored::new(account.profile),
+            contacts: Stored::new(account.contacts),
             accepted: Stored::new(account.accepted),
             purses: Stored::new(account.purses),
             till: Stored::new(account.till),

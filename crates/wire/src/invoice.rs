@@ -11,6 +11,7 @@ use crate::crypto::{DhKey, DhPublic, Secret, Signature, VerifyKey, digest};
 use crate::directory::Directory;
 use crate::features::Features;
 use crate::name::{Card, KnownName};
+use crate::registrar::Listing;
 use crate::sale::{Bill, Moment};
 use crate::text::{NoCode, Pasted, find_code};
 use crate::{Height, PhoneId, RelayId, codec};
@@ -30,6 +31,9 @@ pub struct Invoice {
     trailer: Vec<u8>,
     #[serde(skip)]
     extras: Box<Extras>,
+    /// It is signed for this invoice, and is no part of its text.
+    #[serde(skip)]
+    listing: Option<Box<Listing>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +90,8 @@ pub enum InvoiceError {
     Unreadable(String),
     #[error("the invoice is not signed by its payee")]
     Signature,
+    #[error("the request's listing is damaged, or is for another invoice")]
+    Listing,
     #[error("the invoice belongs to another network")]
     Network,
     #[error("the invoice names {0}, which is not in the directory")]
@@ -104,22 +110,24 @@ impl Payee {
         digest("invoice", &[&codec::encode_versioned(VERSION, self), trailer])
     }
 
+    pub fn check_authority(&self, authority: &VerifyKey) -> Result<(), InvoiceError> {
+        (self.network == network(authority)).then_some(()).ok_or(InvoiceError::Network)
+    }
+
     pub fn check_network(&self, directory: &Directory) -> Result<(), InvoiceError> {
-        if self.network != network(directory) {
-            return Err(InvoiceError::Network);
-        }
+        self.check_authority(&directory.authority)?;
         directory.relay(self.relay).map(drop).ok_or(InvoiceError::UnknownRelay(self.relay))
     }
 }
 
-fn network(directory: &Directory) -> [u8; 4] {
-    *directory.authority.0.first_chunk().expect("a key is longer")
+fn network(authority: &VerifyKey) -> [u8; 4] {
+    *authority.0.first_chunk().expect("a key is longer")
 }
 
 impl Invoice {
     pub fn new(directory: &Directory, relay: RelayId, seed: &Secret) -> Self {
         let payee = Payee {
-            network: network(directory),
+            network: network(&directory.authority),
             relay,
             phone: seed.link_key().public(),
             payment_key: seed.payment_key().public(),
@@ -131,7 +139,7 @@ impl Invoice {
     fn signed(payee: Payee, seed: &Secret, extras: Extras) -> Self {
         let trailer = extras.encode();
         let signature = seed.identity_key().sign(payee.digest(&trailer));
-        Self { payee, signature, trailer, extras: extras.into() }
+        Self { payee, signature, trailer, extras: extras.into(), listing: None }
     }
 
     /// `seed` is the payee's.
@@ -158,14 +166,30 @@ impl Invoice {
 
     /// For a payer's return address. It can be paid, but nobody would take its text.
     pub fn unsigned(payee: Payee) -> Self {
-        Self { payee, signature: Signature([0; 64]), trailer: Vec::new(), extras: Box::default() }
+        let (trailer, extras, listing) = Default::default();
+        Self { payee, signature: Signature([0; 64]), trailer, extras, listing }
+    }
+
+    pub(crate) fn with_listing(self, listing: Listing) -> Result<Self, InvoiceError> {
+        listing.is_for(&self.to_bytes()).then_some(()).ok_or(InvoiceError::Listing)?;
+        Ok(Self { listing: Some(listing.into()), ..self })
+    }
+
+    /// For an invoice that was found under a number.
+    pub fn listing(&self) -> Option<&Listing> {
+        self.listing.as_deref()
     }
 
     pub fn card(&self) -> Option<&Card> {
         self.extras.card.as_ref()
     }
 
+    /// The registrar's name for the payee comes before its own.
     pub fn payee_name(&self, directory: &Directory, now: Moment) -> Option<KnownName> {
+        if let Some(listing) = self.listing() {
+            let is_certified = listing.is_by(directory.policy().registrar.as_ref());
+            return Some(KnownName { name: listing.name().clone(), is_certified });
+        }
         self.card().map(|card| card.judge(directory, &self.payee.identity_key, now))
     }
 
@@ -182,7 +206,7 @@ impl Invoice {
 
 impl fmt::Display for Invoice {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let bytes = [&codec::encode_versioned(VERSION, self)[..], &self.trailer].concat();
+        let bytes = self.to_bytes();
         bech32::encode_to_fmt::<Bech32m, _>(f, Hrp::parse_unchecked(PREFIX), &bytes)
             .map_err(|_| fmt::Error)
     }
@@ -213,8 +237,15 @@ impl Invoice {
         })?;
         let checked =
             CheckedHrpstring::new::<Bech32m>(&pasted.code).or(Err(InvoiceError::Checksum))?;
-        let bytes: Vec<u8> = checked.byte_iter().collect();
-        let (Self { payee, signature, .. }, trailer) = codec::take_versioned(VERSION, &bytes)
+        Ok((Self::from_bytes(&Vec::from_iter(checked.byte_iter()))?, pasted))
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [&codec::encode_versioned(VERSION, self)[..], &self.trailer].concat()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, InvoiceError> {
+        let (Self { payee, signature, .. }, trailer) = codec::take_versioned(VERSION, bytes)
             .map_err(|error| InvoiceError::Unreadable(error.to_string()))?;
         if !payee.identity_key.verifies(payee.digest(trailer), &signature) {
             return Err(InvoiceError::Signature);
@@ -222,7 +253,7 @@ impl Invoice {
         let cause = "its payee's name or its order is not valid";
         let extras =
             Extras::decode(trailer).or(Err(InvoiceError::Unreadable(cause.into())))?.into();
-        Ok((Self { payee, signature, trailer: trailer.to_vec(), extras }, pasted))
+        Ok(Self { payee, signature, trailer: trailer.to_vec(), extras, listing: None })
     }
 }
 

@@ -14,7 +14,7 @@ use crate::codec;
 use crate::crypto::{SignKey, Signature, VerifyKey, digest};
 use crate::directory::Directory;
 use crate::sale::Moment;
-use crate::text::find_code;
+use crate::text::{find_code, visible};
 
 pub const MAX_NAME_BYTES: usize = 64;
 const PUNCTUATION: &str = ".,'&-/#";
@@ -82,6 +82,24 @@ fn check_word(word: &str) -> Result<(), NameError> {
     }
     let mut parts = word.split(|it| PUNCTUATION.contains(it));
     if parts.all(|part| part.is_single_script()) { Ok(()) } else { Err(NameError::MixedScripts) }
+}
+
+impl Name {
+    /// Whether `given` names the same party: letter case, accents, punctuation and the order of the
+    /// words may differ. It may leave words out, such as a middle name, if two remain.
+    pub fn fits(&self, given: &str) -> bool {
+        let (mut own, given) = (plain_words(&self.0), plain_words(given));
+        let is_enough = given.len() >= own.len().min(2);
+        let mut take = |word| own.iter().position(|it| it == word).map(|at| own.swap_remove(at));
+        is_enough && given.iter().all(|word| take(word).is_some())
+    }
+}
+
+fn plain_words(text: &str) -> Vec<String> {
+    let is_accent = |it: &char| ('\u{300}'..='\u{36f}').contains(it) || "'’`".contains(*it);
+    let plain = String::from_iter(visible(text).to_lowercase().nfkd().filter(|it| !is_accent(it)));
+    let words = plain.split(|it: char| !it.is_alphanumeric() && !is_combining_mark(it));
+    words.filter(|it| !it.is_empty()).map(Into::into).collect()
 }
 
 impl TryFrom<String> for Name {
@@ -236,6 +254,17 @@ mod tests {
             assert_eq!(text.parse::<Name>().err(), None, "{text}");
         }
         assert_eq!(" Cafe\u{301}  d’Or ".parse::<Name>().unwrap().to_string(), "Café d'Or");
+    }
+
+    #[test]
+    fn a_name_fits_as_a_payroll_writes_it_and_not_by_one_word() {
+        let name: Name = "Zoë Wanjiru Ng'ang'a".parse().unwrap();
+        for given in ["ZOE WANJIRU NGANGA", "Ng’ang’a, Zoe", " zoë\u{a0}wanjiru "] {
+            assert!(name.fits(given), "{given}");
+        }
+        for given in ["", "Zoe", "Zoe Zoe", "Zoe Otieno", "Zoe Wanjiru Nganga Junior", "Z Nganga"] {
+            assert!(!name.fits(given), "{given}");
+        }
     }
 
     #[test]

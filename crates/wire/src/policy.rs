@@ -5,17 +5,19 @@ use serde::{Deserialize, Serialize};
 use crate::deadlines::{DEFAULT_EXPIRY_BLOCKS, MAX_EXPIRY_BLOCKS};
 use crate::directory::{Directory, LaterFields};
 use crate::invoice::Invoice;
+use crate::registrar::Registrar;
 use crate::{Height, codec};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policy {
     /// The most blocks to collect in that an invoice can ask for. A payer may give more.
     pub longest_collect: Height,
+    pub registrar: Option<Registrar>,
 }
 
 impl Default for Policy {
     fn default() -> Self {
-        Self { longest_collect: 7 * DEFAULT_EXPIRY_BLOCKS }
+        Self { longest_collect: 7 * DEFAULT_EXPIRY_BLOCKS, registrar: None }
     }
 }
 

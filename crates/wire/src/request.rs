@@ -5,10 +5,11 @@ use std::str::FromStr;
 
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
-use crate::Amount;
 use crate::invoice::{Invoice, InvoiceError, MAX_TEXT_BYTES};
 use crate::limits::{MAX_AMOUNT, MAX_MEMO_BYTES};
+use crate::registrar::Listing;
 use crate::text::{Pasted, numeral, squeezed, visible};
+use crate::{Amount, codec};
 
 const SCHEME: &str = "tallyfern";
 
@@ -106,12 +107,22 @@ fn agreed(asked: Option<Amount>, given: Option<Amount>) -> Result<Amount, Reques
     }
 }
 
+impl From<Invoice> for PaymentRequest {
+    fn from(invoice: Invoice) -> Self {
+        Self { amount: invoice.bill().map(|it| it.amount()), invoice, memo: String::new() }
+    }
+}
+
 impl fmt::Display for PaymentRequest {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{SCHEME}:{}", self.invoice)?;
         let mut separator = '?';
+        if let Some(listing) = self.invoice.listing() {
+            write!(f, "?listing={}", hex::encode(codec::encode(listing)))?;
+            separator = '&';
+        }
         if let Some(amount) = self.amount {
-            write!(f, "?amount={amount}")?;
+            write!(f, "{separator}amount={amount}")?;
             separator = '&';
         }
         if !self.memo.is_empty() {
@@ -136,13 +147,14 @@ impl FromStr for PaymentRequest {
             Some((gap, query)) if squeezed(gap).trim_matches('/').is_empty() => query,
             _ => "",
         };
-        let (mut amount, mut memo) = (None, None);
+        let (mut amount, mut memo, mut listing) = (None, None, None);
         for field in query.replace("&amp;", "&").split('&') {
             let (name, value) = field.split_once('=').unwrap_or((field, ""));
             let name = squeezed(name);
             let is_repeat = match name.as_str() {
                 "amount" => amount.replace(read_amount(value)?).is_some(),
                 "memo" => memo.replace(read_memo(value, is_alone)?).is_some(),
+                "listing" => listing.replace(read_listing(value)?).is_some(),
                 // As in BIP 21, only this prefix makes an unknown field matter.
                 _ if name.starts_with("req-") => return Err(RequestError::Unknown(name)),
                 _ => false,
@@ -154,8 +166,14 @@ impl FromStr for PaymentRequest {
                 break;
             }
         }
+        let invoice = listing.into_iter().try_fold(invoice, Invoice::with_listing)?;
         Self::new(invoice, amount, memo.unwrap_or_default())
     }
+}
+
+fn read_listing(value: &str) -> Result<Listing, InvoiceError> {
+    let bytes = hex::decode(squeezed(value)).or(Err(InvoiceError::Listing))?;
+    codec::decode(&bytes).or(Err(InvoiceError::Listing))
 }
 
 /// The fields after such a value are that link's.
@@ -247,6 +265,20 @@ mod tests {
         assert_eq!((&read.invoice, read.amount()), (&invoice, Some(MAX_AMOUNT)));
         let changed = format!("{invoice}?amount=5").parse::<PaymentRequest>();
         assert_eq!(changed, Err(RequestError::OtherAmount { asked: MAX_AMOUNT, given: 5 }));
+    }
+
+    #[test]
+    fn a_listing_reads_back_and_fits_no_other_invoice() {
+        let number = crate::number::Dialling::new(254, "0", vec![9]).read("523456").unwrap();
+        let (key, entry) = (Secret([9; 32]).identity_key(), (number, "Tea".parse().unwrap()));
+        let listed = crate::registrar::Listed::new(&key, entry, invoice().to_bytes(), 1);
+        let asked = PaymentRequest::new(listed.open().unwrap(), Some(5), "a".into()).unwrap();
+        assert_eq!(asked.to_string().parse(), Ok(asked.clone()));
+        let other = Invoice::new(&directory(1), crate::RelayId(3), &Secret([8; 32]));
+        let swapped = asked.to_string().replace(&invoice().to_string(), &other.to_string());
+        assert_eq!(swapped.parse::<PaymentRequest>(), Err(InvoiceError::Listing.into()));
+        let name = asked.invoice.payee_name(&directory(1), Moment::default()).unwrap();
+        assert!(!name.is_certified, "that key is not the directory's registrar");
     }
 
     #[test]

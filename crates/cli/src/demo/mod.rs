@@ -2,6 +2,7 @@
 
 mod breach;
 mod cast;
+mod numbers;
 
 use std::path::Path;
 use std::process::ExitCode;
@@ -12,6 +13,7 @@ use tallyfern_dashboard::Dashboard;
 use tallyfern_lab::cluster::{Cluster, Shape};
 use tallyfern_lab::script::World;
 use tallyfern_lab::thief::Loot;
+use tallyfern_registrar::Folder;
 use tallyfern_wallet::phone::Status;
 use tallyfern_wallet::{Life, Order, OutgoingStage};
 use tallyfern_wire::channel::Side;
@@ -66,7 +68,8 @@ async fn tell(dir: &Path) -> anyhow::Result<(Dashboard, Cluster)> {
     let shape = Shape { secret: Secret::random(), ..Shape::from(&world) };
     let narrator = Narrator::new();
     say(format_args!("Starting a cluster in {}", dir.display()))?;
-    let cluster = local::create(dir, shape).await?;
+    let mut cluster = local::create(dir, shape).await?;
+    let registrar = numbers::appoint(&mut cluster)?;
     cluster.start_all().await?;
     let dashboard = dashboard::serve(0, cluster.folder().clone()).await?;
     let shape = cluster.shape();
@@ -82,11 +85,11 @@ async fn tell(dir: &Path) -> anyhow::Result<(Dashboard, Cluster)> {
     );
     cluster.unless_a_node_exits(local::fund(&cluster)).await?;
     narrator.tell("cluster", "the relays have opened a channel with each other");
-    cluster.unless_a_node_exits(story(&cluster, narrator)).await?;
+    cluster.unless_a_node_exits(story(&cluster, &registrar, narrator)).await?;
     Ok((dashboard, cluster))
 }
 
-async fn story(cluster: &Cluster, narrator: Narrator) -> anyhow::Result<()> {
+async fn story(cluster: &Cluster, registrar: &Folder, narrator: Narrator) -> anyhow::Result<()> {
     let mut alice = Person::new("Alice", cluster, RelayId(0), narrator)?;
     let mut bob = Person::new("Bob", cluster, RelayId(1), narrator)?;
     tokio::try_join!(alice.open_channel(BALANCE, ROOM), bob.open_channel(BALANCE, ROOM))?;
@@ -102,8 +105,9 @@ async fn story(cluster: &Cluster, narrator: Narrator) -> anyhow::Result<()> {
     let after_the_move = order(3, 9_000, "a hen", Life::Usual)?;
     let at_the_stall = order(4, 2_550, "a tray of eggs", Life::Usual)?;
 
-    say("\n1. Alice pays Bob. Their phones are never online together.")?;
-    let id = alice.pay(collected)?;
+    say("\n1. Alice pays Bob's phone number. Their phones are never online together.")?;
+    let invoice = numbers::introduce(registrar, &bob, &mut alice, narrator).await?;
+    let id = alice.pay(Order { invoice, ..collected })?;
     alice.visit().await?;
     let spendable = bob.phone.wallet().balance().spendable;
     bob.visit_until(|wallet| wallet.balance().spendable > spendable).await?;

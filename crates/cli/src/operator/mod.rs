@@ -5,6 +5,7 @@ pub mod dashboard;
 pub mod deploy;
 pub mod payment;
 pub mod policy;
+pub mod registrar;
 pub mod status;
 pub mod winding;
 

@@ -9,9 +9,10 @@ use tallyfern_deploy::deployment::Deployment;
 use tallyfern_wallet::{Life, Span};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::policy::Policy;
+use tallyfern_wire::registrar::Registrar;
 
 use crate::roster::Cluster;
-use crate::terminal::say;
+use crate::terminal::{harmless, say};
 
 #[derive(Args)]
 #[command(after_help = "Examples:
@@ -23,6 +24,13 @@ pub struct Options {
     /// The longest time to collect that an invoice can ask for, such as 7d.
     #[arg(long, value_name = "TIME")]
     longest_collect: Option<Span>,
+    /// What `registrar init` has printed. It revokes any earlier registrar's key.
+    #[arg(long, value_name = "CODE")]
+    registrar: Option<Registrar>,
+    // Off, as no number can be paid afterwards. Give it if the key is stolen, and no new one is ready (journal 9192).
+    /// Revoke the registrar's key, and have none.
+    #[arg(long, conflicts_with = "registrar")]
+    no_registrar: bool,
     /// For a deployment: the file of the key that signs the directory.
     #[arg(long, value_name = "FILE", env = "TALLYFERN_SIGNING_KEY")]
     key: Option<PathBuf>,
@@ -38,6 +46,8 @@ impl Options {
             let life = Life::CollectWithin(span).on(directory)?.blocks();
             policy.longest_collect = directory.margins.blocks_to_collect(life);
         }
+        policy.registrar =
+            self.registrar.clone().or(policy.registrar).filter(|_| !self.no_registrar);
         Ok(Some(policy).filter(|it| *it != directory.policy()))
     }
 
@@ -69,5 +79,12 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
     };
     let longest = Span::of_blocks(directory.longest_collect(), directory.block_ms);
     say(format_args!("An invoice can ask for up to {longest} to collect."))?;
+    say(directory.policy().registrar.map_or("There is no registrar of numbers.".into(), |it| {
+        format!(
+            "The registrar of numbers is at {}, with the key {}.",
+            harmless(&it.address),
+            it.key
+        )
+    }))?;
     Ok(ExitCode::SUCCESS)
 }

@@ -32,6 +32,7 @@ use crate::terminal::{count, harmless, shell_word};
 #[command(after_help = "The file names its columns, and the unit of its amounts:
   name,invoice,amount (KES),memo
   Amina,tally1...,1250.50,Wages for week 1
+A column \"phone\" or \"till\" can take the place of \"invoice\". Each name must then fit its number.
 
 Examples:
   tallyfern wallet pay-batch wages.csv --batch 2027-w01 --dry-run
@@ -160,7 +161,10 @@ pub async fn pay(mut online: Online<'_>, text: &str, options: &Options) -> anyho
     };
     let (text, currency) = (text.to_owned(), printer.currency().cloned());
     let stated = Stated { mark: decimal_mark, total: printer.worth_if_any(&options.total)? };
-    let reading = spawn_blocking(move || sheet::read(&text, currency.as_ref(), stated));
+    let numbers = sheet::numbers(&text)?;
+    let mut payees = online.phone.store().payees(numbers.iter().map(String::as_str))?;
+    super::numbers::look_up(&mut online, &mut payees, &options.budget).await?;
+    let reading = spawn_blocking(move || sheet::read(&text, currency.as_ref(), stated, &payees));
     let rows = online.phone.meanwhile(reading).await?.inspect_err(list_faults)?;
     let life = options.collect_within.map_or(Life::Usual, Life::CollectWithin);
     let wishes = Wishes { expiry: life.on(online.phone.directory())?.expiry(), resend, dry_run };

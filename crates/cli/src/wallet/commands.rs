@@ -7,6 +7,7 @@ use tallyfern_wallet::phone::Address;
 use tallyfern_wallet::{Heir, WakeToken};
 use tallyfern_wire::currency::TypedAmount;
 
+use super::numbers::{ContactCommand, OneNumber};
 use super::options::{Budget, Common, Network, New, Pay, Picture, Request};
 use super::upkeep::wake_token;
 use super::{batch, collecting, names, office, orders, refund, serving, stall, statement};
@@ -89,14 +90,21 @@ pub enum Command {
   tallyfern wallet invoice --amount 2500 --order A17 --expires 2h
   tallyfern wallet invoice --png stall.png")]
     Invoice(Request),
-    /// Pay an invoice. With no coverage, the payment waits in the outbox.
+    /// Pay an invoice or a number. With no coverage, the payment waits in the outbox.
     #[command(after_help = "Examples:
   tallyfern wallet pay tally1... 2500 --memo lunch
+  tallyfern wallet pay '0712 345678' 2500
   tallyfern wallet pay 'tallyfern:tally1...?amount=2500'
   tallyfern wallet pay - 2500 --id 17 < invoice.txt    # never paid twice
   tallyfern wallet pay tally1... 2500 --offline
   tallyfern wallet pay tally1... 2500 --quote")]
     Pay(Pay),
+    /// Ask the registrar whose a phone number or a till number is.
+    LookUp(OneNumber),
+    /// Keep numbers that can be paid with no coverage, and whose change of owner is noticed.
+    #[command(subcommand)]
+    #[command(after_help = "Example:\n  tallyfern wallet contact add 0712345678")]
+    Contact(ContactCommand),
     /// Call off a payment that its relay has not saved yet, or withhold a sale in notes.
     Cancel(stall::Cancel),
     /// Show the proof that a payment is held, which its payee can check with no coverage.
@@ -281,6 +289,9 @@ impl Command {
             | Self::Purse(super::purse::Purse { budget, keep: Some(_), .. })
             | Self::Till(super::purse::Till { budget, cap: Some(_) })
             | Self::TimeToCollect(collecting::Options { budget, time: Some(_) })
+            | Self::LookUp(OneNumber { budget, .. })
+            | Self::Contact(ContactCommand::Add(OneNumber { budget, .. }))
+            | Self::Contact(ContactCommand::Remove(OneNumber { budget, .. }))
             | Self::Refund(refund::Options { budget, .. })
             | Self::Deposit { budget, offline: false, .. }
             | Self::Withdraw { budget, .. }

@@ -68,6 +68,8 @@ struct Sale {
     sold: String,
     party: Option<String>,
     party_name: Option<KnownName>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    payee_number: Option<String>,
     order: Option<OrderName>,
     refund_of: Option<String>,
     part_of: Option<String>,
@@ -80,6 +82,7 @@ impl Sale {
         let sold = time(sale.sold_ms);
         let words = [
             sale.party().map(|it| format!("  {} {it}", if is_in { "from" } else { "to" })),
+            sale.payee_number.map(|it| format!("  {it}")),
             sale.order.as_ref().map(|it| format!("  order {it}")),
             sale.refund_of.map(|it| format!("  refund of {it}")),
             sale.part_of.map(|it| format!("  note of sale {it}")),
@@ -91,6 +94,7 @@ impl Sale {
             sold,
             party: sale.wallet,
             party_name: sale.name,
+            payee_number: sale.payee_number.map(|it| it.to_string()),
             order: sale.order,
             refund_of,
             part_of: sale.part_of.map(|it| it.to_string()),

@@ -196,6 +196,8 @@ pub enum Line {
     #[serde(untagged)]
     Naming(Naming),
     #[serde(untagged)]
+    Number(super::numbers::NumberLine),
+    #[serde(untagged)]
     Sale(SaleLine),
     #[serde(untagged)]
     Stall(StallLine),

@@ -14,6 +14,7 @@ mod keys;
 mod line;
 mod making;
 mod names;
+mod numbers;
 mod office;
 mod offline;
 mod online;
@@ -36,6 +37,7 @@ use std::process::ExitCode;
 use anyhow::{Context, anyhow, ensure};
 use tallyfern_serve::Door;
 use tallyfern_wallet::phone::{Error, Phone, Problem, Store};
+use tallyfern_wire::number::Number;
 use tallyfern_wire::request::PaymentRequest;
 use tracing::level_filters::LevelFilter;
 
@@ -46,6 +48,7 @@ use self::custody::read_only_advice;
 use self::equal::EqualOrder;
 use self::held::Held;
 use self::line::Line;
+use self::numbers::ContactCommand;
 use self::online::{Needs, Online, Payments};
 use self::options::{Budget, Common};
 use self::printer::Printer;
@@ -97,9 +100,9 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
     let phone = |budget| open_phone(common).map(|it| online(it, budget, printer)).map_err(explain);
     let with_phone = async || {
         let budget = command.budget().expect("all other commands move money");
-        let input = input_of(command)?;
+        let mut input = input_of(command)?;
         if let Command::Pay(options) = command {
-            names::confirm(&input.parse()?, options, open_store, printer)?;
+            input = names::confirm(input, options, open_store, printer).await?;
         }
         let door = match Door::find(path) {
             Some(door) => door,
@@ -125,9 +128,11 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
         Command::Rekey => making::rekey(common, printer).map_err(explain),
         Command::Invoice(options) => offline::invoice(&store()?, options, printer),
         Command::Pay(options) if options.quote => {
-            let (request, store) = (input_of(command)?.parse::<PaymentRequest>()?, store()?);
+            let (input, store) = (input_of(command)?, store()?);
+            let request = numbers::request_to_show(&store, &input, options).await?;
             let amount = request.amount_to_pay(printer.worth_if_any(&options.amount)?)?;
-            offline::quote(&store, &request.invoice, amount, options.life(), printer)
+            let payee = (&request.invoice, options.checks_number(&input));
+            offline::quote(&store, payee, amount, options.life(), printer)
         }
         Command::Order(options) => orders::show(&store()?, options, printer),
         Command::Name(options) if !options.is_change() => names::show(&store()?.wallet()?, printer),
@@ -155,6 +160,7 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
         Command::Till(purse::Till { cap: None, .. }) => {
             Ok(store()?.wallet().map(|it| purse::show_till(&it, printer))?)
         }
+        Command::Contact(ContactCommand::List) => numbers::list(&store()?, printer),
         Command::Accepted => stall::list_accepted(&store()?, printer),
         // The picture is written here, as a daemon has another folder.
         Command::Ticket(ticket) => {
@@ -188,7 +194,10 @@ async fn move_money(mut online: Online<'_>, command: &Command, input: &str) -> a
          and turns every other copy read-only"
     );
     let outcome = match command {
-        Command::Pay(options) => pay::pay(online, input.parse()?, options).await,
+        Command::Pay(options) => pay::pay(online, input, options).await,
+        Command::LookUp(asked) => numbers::show(online, asked).await,
+        Command::Contact(ContactCommand::Add(asked)) => numbers::add(online, asked).await,
+        Command::Contact(ContactCommand::Remove(asked)) => numbers::remove(online, asked),
         Command::Refund(options) => refund::refund(online, options).await,
         Command::PayBatch(options) => batch::pay(online, input, options).await,
         Command::Cancel(options) => stall::cancel(online, options).await,
@@ -227,7 +236,8 @@ fn input_of(command: &Command) -> anyhow::Result<String> {
     match command {
         Command::Pay(options::Pay { invoice, .. }) => {
             let text = if invoice == "-" { read_input("the invoice")? } else { invoice.clone() };
-            Ok(text.parse::<PaymentRequest>().map(|_| text)?)
+            (!Number::is_meant_by(&text)).then(|| text.parse::<PaymentRequest>()).transpose()?;
+            Ok(text)
         }
         Command::Accept(stall::Accept { code, .. }) if code == "-" => read_input("the code"),
         Command::Accept(stall::Accept { code, .. }) => Ok(code.clone()),

@@ -11,12 +11,12 @@ use tallyfern_wallet::{Profile, Span, Wallet};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::name::{Card, Certificate, KnownName, Name};
-use tallyfern_wire::request::PaymentRequest;
 use tallyfern_wire::sale::OrderName;
 
 use super::Printer;
 use super::history::time;
 use super::line::Line;
+use super::numbers::request_to_show;
 use super::options::{Budget, Pay};
 
 #[derive(Args)]
@@ -70,6 +70,11 @@ pub enum Naming {
         order: Option<OrderName>,
         #[serde(skip_serializing_if = "Option::is_none")]
         asked_seconds: Option<u64>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        number: Option<String>,
+        /// When the registrar last said that the number is this payee's, unless that was just now.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        unchecked_since: Option<String>,
     },
     TimeToCollect {
         collect_within_seconds: Option<u64>,
@@ -90,10 +95,15 @@ impl fmt::Display for Naming {
                 let is_anonymous = *payments == Payments::Anonymous;
                 f.write_str(if is_anonymous { " Its payments are anonymous." } else { "" })
             }
-            Self::Payee { name, order, asked_seconds } => {
+            Self::Payee { name, order, asked_seconds, number, unchecked_since } => {
                 match name {
                     Some(name) => write!(f, "The payee is {name}.")?,
                     None => write!(f, "The payee gives no name.")?,
+                }
+                match (number, unchecked_since) {
+                    (Some(number), Some(since)) => write!(f, " {}", unchecked(number, since))?,
+                    (Some(number), None) => write!(f, " Its number is {number}.")?,
+                    (None, _) => {}
                 }
                 if let Some(asked) = asked_seconds.map(Span::from_seconds) {
                     write!(f, " It asks for {asked} to collect.")?;
@@ -136,38 +146,54 @@ pub fn change(phone: &mut Phone, options: &Options, printer: &Printer) -> anyhow
     show(phone.wallet(), printer)
 }
 
+fn unchecked(number: impl fmt::Display, since: &str) -> String {
+    format!("Warning: it had {number} at {since}, and that is not checked now.")
+}
+
 /// A plain invoice says nothing of its payee, and gets no line.
-pub fn introduce(invoice: &Invoice, directory: &Directory, printer: &Printer) {
+pub fn introduce(invoice: &Invoice, is_checked: bool, directory: &Directory, printer: &Printer) {
     let (name, order) =
         (payee_name(invoice, directory), invoice.bill().map(|it| it.order().clone()));
     let asked_seconds = asked_time(invoice, directory).map(Span::seconds);
     if name.is_some() || order.is_some() || asked_seconds.is_some() {
-        printer.line(&Line::Naming(Naming::Payee { name, order, asked_seconds }));
+        let number = invoice.listing().map(|it| it.number().to_string());
+        let unchecked_since = invoice.listing().filter(|_| !is_checked).map(|it| time(it.at_ms()));
+        let payee = Naming::Payee { name, order, asked_seconds, number, unchecked_since };
+        printer.line(&Line::Naming(payee));
     }
 }
 
-/// Lets a person at a terminal read the payee's name and time to collect first. A program has `--quote` for that.
-pub fn confirm(
-    request: &PaymentRequest,
+/// Lets a person at a terminal read the payee's name and time to collect first. A program has
+/// `--quote` for that. Gives the text to pay, which names the very wallet that was shown.
+pub async fn confirm(
+    text: String,
     options: &Pay,
     open_store: impl FnOnce() -> anyhow::Result<Store>,
     printer: &Printer,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<String> {
     let has_person = io::stdin().is_terminal() && io::stdout().is_terminal() && !printer.is_json();
     if options.yes || !has_person {
-        return Ok(());
+        return Ok(text);
     }
-    let directory = open_store()?.directory()?;
+    let store = open_store()?;
+    let (request, directory) = (request_to_show(&store, &text, options).await?, store.directory()?);
     let name = payee_name(&request.invoice, &directory).map(|it| format!(" to {it}"));
     let asked = asked_time(&request.invoice, &directory).filter(|_| !options.from_purse);
     let asked = asked.map(|it| format!(", held for at least {it} unless it is collected"));
     if name.is_none() && asked.is_none() {
-        return Ok(());
+        return Ok(text);
+    }
+    // The payment is refused for that, and its contact marked.
+    if store.wallet()?.check_listing(&request.invoice).is_err() {
+        return Ok(request.to_string());
+    }
+    if let Some(it) = request.invoice.listing().filter(|_| !options.checks_number(&text)) {
+        printer.text(&unchecked(it.number(), &time(it.at_ms())));
     }
     let (name, asked) = (name.unwrap_or_default(), asked.unwrap_or_default());
     let amount = request.amount_to_pay(printer.worth_if_any(&options.amount)?)?;
     printer.text(&format!("Pay {}{name}{asked}? [y/N]", printer.money(amount)));
     let answer = io::stdin().lines().next().transpose()?.unwrap_or_default().to_lowercase();
     ensure!(["y", "yes"].contains(&answer.trim()), "nothing was paid");
-    Ok(())
+    Ok(request.to_string())
 }

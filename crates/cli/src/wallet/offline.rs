@@ -79,7 +79,7 @@ pub fn draw(qr: &Qr, picture: &Picture) -> anyhow::Result<Option<String>> {
 
 pub fn quote(
     store: &Store,
-    invoice: &Invoice,
+    (invoice, is_checked): (&Invoice, bool),
     amount: Amount,
     life: Life,
     printer: &Printer,
@@ -89,7 +89,8 @@ pub fn quote(
     if let Err(error @ InvoiceError::Network) = invoice.payee.check_network(wallet.directory()) {
         return Err(error.into());
     }
-    introduce(invoice, wallet.directory(), printer);
+    wallet.check_listing(invoice)?;
+    introduce(invoice, is_checked, wallet.directory(), printer);
     let fee = wallet.fee(amount);
     let (spendable, lifetime) = (wallet.holdings().spendable, life.on(wallet.directory())?);
     let lifetime = lifetime.for_payee(invoice, wallet.directory());

@@ -10,6 +10,7 @@ use clap::{Arg, Args, value_parser};
 use tallyfern_wallet::{Life, Span, Wishes};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::currency::TypedAmount;
+use tallyfern_wire::number::Number;
 use tallyfern_wire::sale::OrderName;
 
 use super::keys::Keys;
@@ -124,7 +125,7 @@ pub struct Picture {
 #[derive(Args)]
 #[command(mut_arg("qr", |it| it.requires("from_purse")), mut_arg("png", |it| it.requires("from_purse")))]
 pub struct Pay {
-    /// The payee's invoice or URI, or - to read it from standard input.
+    /// The payee's invoice, URI, phone number or till number, or - to read it from standard input.
     pub invoice: String,
     /// What the payee gets: 2550 in the smallest unit, or "25.50 KES". The relay's fee comes on top [default: the URI's]
     #[arg(value_parser = amount_after_invoice, allow_negative_numbers = true)]
@@ -134,6 +135,9 @@ pub struct Pay {
     /// A note that only the payee can read [default: the URI's]
     #[arg(long, short, allow_hyphen_values = true, value_parser = Memo)]
     pub memo: Option<String>,
+    /// Pay a number only if it is registered to this name.
+    #[arg(long)]
+    pub name: Option<String>,
     /// Your own number for the payment. An id is paid once, however often it is given.
     #[arg(long)]
     pub id: Option<u64>,
@@ -179,6 +183,16 @@ pub struct Pay {
 }
 
 impl Pay {
+    /// A number is then paid as its contact was saved.
+    pub fn has_no_coverage(&self) -> bool {
+        self.offline || self.from_purse
+    }
+
+    /// Whether this command has asked the registrar. `input` is its payee's text, or what that led to.
+    pub fn checks_number(&self, input: &str) -> bool {
+        !self.has_no_coverage() && [input, &self.invoice].into_iter().any(Number::is_meant_by)
+    }
+
     pub fn wishes(&self) -> Wishes {
         Wishes { ticket: !self.no_ticket, send_within: self.send_within.map(Span::duration) }
     }
@@ -217,8 +231,9 @@ impl TypedValueParser for Memo {
 }
 
 fn amount_after_invoice(text: &str) -> Result<TypedAmount, String> {
-    amount(text)
-        .map_err(|rule| format!("{rule}. The invoice comes first, in quotes if it has spaces"))
+    amount(text).map_err(|rule| {
+        format!("{rule}. The invoice or number comes first, in quotes if it has spaces")
+    })
 }
 
 fn stray_word(_: &str) -> Result<String, &'static str> {

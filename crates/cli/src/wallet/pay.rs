@@ -4,20 +4,21 @@ use anyhow::{Context, bail};
 use tallyfern_wallet::Order;
 use tallyfern_wallet::phone::{Intent, OwnId, PaymentStatus, PaymentSummary, Status};
 use tallyfern_wire::invoice::InvoiceError;
-use tallyfern_wire::request::PaymentRequest;
 
 use super::line::{Id, Line};
 use super::names::introduce;
+use super::numbers::request_to_pay;
 use super::online::{Online, Payments};
 use super::options::Pay;
 use super::upkeep::mention_update;
 use super::{history, purse};
 
-pub async fn pay(
-    mut online: Online<'_>,
-    request: PaymentRequest,
-    options: &Pay,
-) -> anyhow::Result<()> {
+pub async fn pay(mut online: Online<'_>, input: &str, options: &Pay) -> anyhow::Result<()> {
+    let request = request_to_pay(&mut online, input, options).await?;
+    let is_checked = options.checks_number(input);
+    if is_checked {
+        online.phone.note_listing(&request.invoice)?;
+    }
     let amount = request.amount_to_pay(online.printer.worth_if_any(&options.amount)?)?;
     let memo = options.memo.as_deref().unwrap_or(request.memo()).to_owned();
     let (wallet, invoice) = (online.phone.wallet(), request.invoice);
@@ -37,7 +38,8 @@ pub async fn pay(
     let is_taken = is_taken && (options.from_purse || !online.phone.wallet().is_withheld(id));
     let is_repeat = online.phone.sent(id)?.is_some();
     if !is_repeat {
-        introduce(&invoice, online.phone.directory(), online.printer);
+        online.phone.wallet().check_listing(&invoice)?;
+        introduce(&invoice, is_checked, online.phone.directory(), online.printer);
     }
     if !is_repeat && !options.from_purse {
         let fee = online.phone.wallet().fee(amount);

@@ -107,6 +107,7 @@ impl Line {
             Self::Withdrawal(line) => line.write(currency, f),
             Self::Sale(line) => line.write(currency, f),
             Self::Naming(line) => line.fmt(f),
+            Self::Number(line) => line.fmt(f),
             Self::Upkeep(upkeep) => upkeep.fmt(f),
             Self::Custody(line) => line.fmt(f),
             Self::Stall(line) => line.write(currency, f),

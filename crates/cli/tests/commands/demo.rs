@@ -14,7 +14,7 @@ fn the_demo_delivers_refunds_punishes_and_moves() {
     let shell = Shell::new();
     let story = shell.ok("demo");
     let mut rest = story.as_str();
-    let payments = ["SAVED", "RECEIVED 25,000", "DELIVERED", "REFUNDED"];
+    let payments = ["0712 345678", "SAVED", "RECEIVED 25,000", "DELIVERED", "REFUNDED"];
     let breach = ["PUNISHED", "MOVES", "his 125,000", "RECEIVED 9,000", "DELIVERED"];
     for step in payments.into_iter().chain(breach).chain(["2,550 is FUNDED", "for a tray of eggs"])
     {

@@ -4,6 +4,7 @@ mod chain;
 mod commands;
 mod extract;
 mod listener;
+mod numbers;
 mod paying;
 mod purse;
 mod reading;
@@ -52,6 +53,7 @@ fn routes() -> (Router<Desk>, Value) {
         reading::routes(),
         selling::routes(),
         paying::routes(),
+        numbers::routes(),
         stall::routes(),
         purse::routes(),
         statement::routes(),

@@ -6,15 +6,16 @@ use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
-use tallyfern_wallet::phone::Error;
-use tallyfern_wallet::phone::payee_name;
+use tallyfern_wallet::phone::{Error, Payees, payee_name};
 use tallyfern_wire::currency::Currency;
+use tallyfern_wire::number::Number;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::extract::{BATCH_BODY_BYTES, Body, Keyed, Path, Patience, Query, Wait, read_body};
 use super::made;
+use super::numbers::look_up;
 use crate::batches::{self, Batch, Row, Wishes};
 use crate::desk::Desk;
 use crate::payments::{self, NewPayment, Payment, Status, Terms, lifetime};
@@ -45,17 +46,23 @@ struct Quote {
 
 /// Check a payment, and show its fee
 ///
-/// It pays nothing. Any token will do.
+/// It pays nothing. Any token will do, but a number needs `spend`, as the wallet's look-ups are limited.
 #[utoipa::path(post, path = "/v1/quotes", tag = "paying", request_body = NewPayment,
     responses((status = 200, description = "What it would cost.", body = Quote), Refusal))]
 async fn quote(
     State(desk): State<Desk>,
+    Extension(token): Extension<Token>,
     Body(new): Body<NewPayment>,
 ) -> Result<Json<Quote>, Refusal> {
-    let (terms, lifetime) = new.read(desk.outline().directory())?;
+    if Number::is_meant_by(&new.to) {
+        token.needs_any(&[Spend])?;
+    }
+    let payees = look_up(&desk, vec![new.to.clone()], None).await?;
+    let (terms, lifetime) = new.read(&payees, desk.outline().directory())?;
     let order = terms.order(0, lifetime.expiry());
     let quote = desk.with_phone(move |_, phone| {
         phone.wallet().check_terms(&order).map_err(Error::from)?;
+        phone.wallet().check_listing(&order.invoice).map_err(Error::from)?;
         let (amount, fee) = (Units(order.amount), Units(phone.wallet().fee(order.amount)));
         let lifetime = lifetime.for_payee(&order.invoice, phone.directory());
         Ok(Quote {
@@ -95,7 +102,8 @@ async fn put_payment(
     Body(new): Body<NewPayment>,
 ) -> Result<(StatusCode, Json<Payment>), Refusal> {
     token.needs_any(&[Spend])?;
-    let (terms, its_key) = (new.read(desk.outline().directory())?, key.clone());
+    let payees = look_up(&desk, vec![new.to.clone()], Some(key.clone())).await?;
+    let (terms, its_key) = (new.read(&payees, desk.outline().directory())?, key.clone());
     let put =
         desk.with_phone(move |office, phone| payments::put(office, phone, &token, its_key, terms));
     Ok(made(put.await?, payment(&desk, key, wait).await?))
@@ -131,28 +139,23 @@ struct NewBatch {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct NewRow {
-    /// The payee's invoice, or a request.
+    /// The payee's invoice, a request, a phone number or a till number.
     to: String,
     /// If a request names one too, they must agree.
     amount: AmountText,
     memo: Option<String>,
-    /// For your reports and events: up to 200 bytes. The payee does not see it.
+    /// For your reports and events: up to 200 bytes. The payee does not see it. A number must be
+    /// registered to it.
     #[serde(default)]
     name: String,
 }
 
 impl NewBatch {
-    fn read_rows(self, currency: Option<&Currency>) -> Result<Vec<Row>, Refusal> {
-        batches::check_size(self.rows.len())?;
+    fn read_rows(self, payees: &Payees, currency: Option<&Currency>) -> Result<Vec<Row>, Refusal> {
         let read = |(number, NewRow { to, amount, memo, name })| {
-            (
-                number,
-                Terms::read(&to, Some(amount), memo, currency).map(|terms| Row {
-                    number,
-                    name,
-                    terms,
-                }),
-            )
+            let request = Row::request(payees, &to, &name);
+            let terms = request.and_then(|it| Terms::read(it, Some(amount), memo, currency));
+            (number, terms.map(|terms| Row { number, name, terms }))
         };
         let rows = Refusal::unless_any((1..).zip(self.rows).map(read))?;
         if let Some(total) = self.total {
@@ -202,8 +205,10 @@ async fn put_batch(
     let Body(mut new) = Body::<NewBatch>::parse(body)?;
     let (outline, its_key) = (desk.outline(), key.clone());
     let expiry = lifetime(new.collect_within.take(), outline.directory())?.expiry();
+    batches::check_size(new.rows.len())?;
+    let payees = look_up(&desk, new.rows.iter().map(|it| it.to.clone()).collect(), None).await?;
     // Each invoice has a signature to check, which takes too long for this thread or the wallet's.
-    let rows = desk.read(move |_, _| new.read_rows(outline.currency())).await?;
+    let rows = desk.read(move |_, _| new.read_rows(&payees, outline.currency())).await?;
     let (wishes, mut seat) = (Wishes { expiry, resend, dry_run }, desk.seat(&shared).await?);
     let put = desk.read(move |office, _| {
         let _permit = permit;

@@ -150,7 +150,7 @@ async fn get_purses(
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct NewNotes {
-    /// The payee's invoice, or a request.
+    /// The payee's invoice, or a request, such as a contact's.
     to: String,
     /// It is needed unless the request names one, and must then agree.
     amount: Option<AmountText>,
@@ -190,7 +190,12 @@ async fn pay_in_notes(
     Body(NewNotes { to, amount, memo }): Body<NewNotes>,
 ) -> Result<(StatusCode, Json<Notes>), Refusal> {
     token.needs_any(&[Spend])?;
-    let terms = Terms::read(&to, amount, memo, desk.outline().currency())?;
+    let terms = Terms::read(
+        to.parse().map_err(Refusal::invalid)?,
+        amount,
+        memo,
+        desk.outline().currency(),
+    )?;
     let expiry = payments::lifetime(None, desk.outline().directory())?.expiry();
     let pay = alone(&desk, &shared, move |office, phone| {
         let order = terms.order(payments::id(office, &key), expiry);

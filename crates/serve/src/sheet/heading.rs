@@ -6,6 +6,8 @@ use super::table::Cells;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Column {
     Invoice,
+    /// It names the payees only if no column has invoices.
+    Number,
     Amount,
     Unit,
     Memo,
@@ -23,6 +25,9 @@ impl Column {
         let words = words(cell);
         Some(match words.iter().map(String::as_str).collect::<Vec<_>>()[..] {
             ["invoice" | "request"] => Self::Invoice,
+            ["number"]
+            | ["phone" | "telephone" | "tel" | "mobile" | "msisdn" | "till"]
+            | ["phone" | "telephone" | "tel" | "mobile" | "till", "no" | "number"] => Self::Number,
             ["amount"] | ["amount", _] | ["amount", "in", _] => Self::Amount,
             ["unit" | "currency"] => Self::Unit,
             ["memo"] => Self::Memo,
@@ -75,6 +80,7 @@ impl Content {
 
 /// Where each column is. Any others are passed over.
 pub struct Heading {
+    /// Each cell has an invoice, a request or a number.
     pub invoice: usize,
     pub amount: usize,
     pub unit: Option<usize>,
@@ -89,10 +95,15 @@ pub struct Heading {
 }
 
 impl Heading {
-    /// 0 unless one is the invoice's.
+    /// 0 unless one names the payees. A title may well have a phone number.
     pub fn known_columns(cells: &[String]) -> usize {
         let known: Vec<_> = cells.iter().filter_map(|cell| Column::of(cell)).collect();
-        if known.contains(&Column::Invoice) { known.len() } else { 0 }
+        let has = |column| known.contains(&column);
+        if has(Column::Invoice) || has(Column::Number) && has(Column::Amount) {
+            known.len()
+        } else {
+            0
+        }
     }
 
     /// The error continues "the heading".
@@ -109,8 +120,10 @@ impl Heading {
             }
         };
         let amount = find(Column::Amount)?.ok_or("has no column \"amount\"")?;
+        let payee =
+            find(Column::Invoice)?.map_or_else(|| find(Column::Number), |at| Ok(Some(at)))?;
         Ok(Self {
-            invoice: find(Column::Invoice)?.ok_or("has no column \"invoice\"")?,
+            invoice: payee.ok_or("has no column \"invoice\"")?,
             amount,
             unit: find(Column::Unit)?,
             memo: find(Column::Memo)?,

@@ -7,9 +7,11 @@ mod table;
 #[cfg(test)]
 mod tests;
 
+use tallyfern_wallet::phone::Payees;
 use tallyfern_wallet::phone::text::quoted;
 use tallyfern_wire::Amount;
 use tallyfern_wire::currency::{Currency, TypedAmount, UNITS, split_code};
+use tallyfern_wire::number::Number;
 use tallyfern_wire::text::numeral;
 
 use self::heading::Heading;
@@ -36,11 +38,25 @@ pub struct Stated {
     pub total: Option<Amount>,
 }
 
-pub fn read(text: &str, currency: Option<&Currency>, stated: Stated) -> Result<Vec<Row>, Refusal> {
+/// The payees that must be looked up before the file can be [`read`].
+pub fn numbers(text: &str) -> Result<Vec<String>, Refusal> {
+    let (heading, _, rest) = find_heading(text)?;
+    let lines: Vec<_> = rest.take(MAX_ROWS + 2).collect();
+    batches::check_size(lines.len().saturating_sub(1).max(1))?;
+    let payees = lines.iter().map(|it| it.get(heading.invoice));
+    Ok(payees.filter(|it| Number::is_meant_by(it)).map(Into::into).collect())
+}
+
+pub fn read(
+    text: &str,
+    currency: Option<&Currency>,
+    stated: Stated,
+    payees: &Payees,
+) -> Result<Vec<Row>, Refusal> {
     let (heading, delimiter, rest) = find_heading(text)?;
     let lines: Vec<_> = rest.take(MAX_ROWS + 2).collect();
     let (total, rows) = match lines.split_last() {
-        Some((last, others)) if last.says_total() => (Some(last), others),
+        Some((last, others)) if last.says_total(heading.invoice) => (Some(last), others),
         _ => (None, &lines[..]),
     };
     batches::check_size(rows.len())?;
@@ -48,7 +64,7 @@ pub fn read(text: &str, currency: Option<&Currency>, stated: Stated) -> Result<V
         .iter()
         .map(|it| (it.number(), split_code(&numeral(it.get(heading.amount))).0.to_owned()));
     let mark = stated.mark.map_or_else(|| Mark::shown_by(numbers), |it| Ok(Mark::Sure(it)))?;
-    let mut sheet = Sheet { heading, delimiter, currency, mark };
+    let mut sheet = Sheet { heading, delimiter, currency, mark, payees };
     if rows.iter().all(|it| sheet.units(it).is_empty()) {
         return Err(sheet.no_unit());
     }
@@ -86,7 +102,7 @@ fn find_heading(text: &str) -> Result<(Heading, u8, impl Iterator<Item = Cells<'
         found.max_by_key(|(row, ..)| Heading::known_columns(row.filled()))
     else {
         return Err(Refusal::invalid(
-            "no row above the payments names the columns. One must be headed \"invoice\", and one \
+            "no row above the payments names the columns. One must be headed \"invoice\" or \"phone\", and one \
              \"amount\" with its unit; \"name\" and \"memo\" are optional",
         ));
     };
@@ -99,12 +115,15 @@ struct Sheet<'a> {
     delimiter: u8,
     currency: Option<&'a Currency>,
     mark: Mark,
+    payees: &'a Payees,
 }
 
 impl Sheet<'_> {
     fn row(&self, cells: &Cells) -> Result<Row, Refusal> {
         let Heading { invoice, name, memo, ref contents, .. } = self.heading;
-        if cells.has_swallowed_rows(self.delimiter) {
+        if cells.has_swallowed_rows(self.delimiter)
+            || self.payees.has_numbers() && cells.has_swallowed_number(self.delimiter, invoice)
+        {
             return Err(Refusal::invalid("it opens a quote, and does not close it"));
         }
         if cells.filled().len() > contents.len() {
@@ -114,7 +133,7 @@ impl Sheet<'_> {
         }
         if cells.get(invoice).is_empty() {
             return Err(Refusal::invalid(
-                "it has no invoice. If it is the total, it must be last and say \"Total\"",
+                "it has no invoice or number. If it is the total, it must be last and say \"Total\"",
             ));
         }
         let memo =
@@ -122,7 +141,8 @@ impl Sheet<'_> {
         // A payee's request must not set its own wage.
         let amount = self.amount(cells, &self.units(cells))?;
         let amount = amount.ok_or_else(|| Refusal::invalid("it has no amount"))?;
-        let terms = Terms::new(cells.get(invoice), Some(amount), memo)?;
+        let request = Row::request(self.payees, cells.get(invoice), cells.get(name))?;
+        let terms = Terms::new(request, Some(amount), memo)?;
         Ok(Row { number: cells.number(), name: cells.get(name).into(), terms })
     }
 

@@ -1,5 +1,6 @@
 //! A file's rows and cells.
 
+use tallyfern_wire::number::Number;
 use tallyfern_wire::text::visible;
 
 use super::MAX_COLUMNS;
@@ -40,8 +41,11 @@ impl Cells<'_> {
         self.text.matches(&format!("\"{cell}\"")).count() >= equals.max(1)
     }
 
-    pub fn says_total(&self) -> bool {
-        self.filled.iter().any(|cell| is_total(cell)) && !self.has_invoice()
+    /// `payee` is the column of invoices or numbers.
+    pub fn says_total(&self, payee: usize) -> bool {
+        self.filled.iter().any(|cell| is_total(cell))
+            && !self.has_invoice()
+            && !has_digits(self.get(payee), 5)
     }
 
     pub fn has_invoice(&self) -> bool {
@@ -56,10 +60,23 @@ impl Cells<'_> {
             || lines.next().is_some()
                 && lines.any(|it| it.contains(delimiter) && it.split(delimiter).any(is_total))
     }
+
+    /// Likewise, if a later line looks like a row with a number.
+    pub fn has_swallowed_number(&self, delimiter: u8, payee: usize) -> bool {
+        let (lines, delimiter) = (self.text.trim().split(['\r', '\n']), char::from(delimiter));
+        lines.skip(1).filter(|it| it.contains(delimiter)).any(|line| {
+            let mut cells = line.split(delimiter).enumerate();
+            cells.any(|(at, cell)| has_digits(cell, if at == payee { 5 } else { 9 }))
+        })
+    }
 }
 
 fn is_total(cell: &str) -> bool {
     matches!(words(cell).join(" ").as_str(), "total" | "totals" | "grand total" | "sum")
+}
+
+fn has_digits(cell: &str, least: usize) -> bool {
+    Number::is_meant_by(cell) && cell.chars().filter(|it| it.is_numeric()).count() >= least
 }
 
 fn mentions_invoice(cell: &str) -> bool {

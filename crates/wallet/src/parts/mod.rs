@@ -3,6 +3,7 @@
 pub(crate) mod book;
 pub(crate) mod chain;
 pub(crate) mod channels;
+pub(crate) mod contacts;
 pub(crate) mod diary;
 pub(crate) mod funds;
 pub(crate) mod link;
@@ -30,6 +31,7 @@ use crate::effects::Effects;
 use crate::parts::chain::ChainWatch;
 use crate::parts::chain::unburied::StoredUnburied;
 use crate::parts::channels::Channels;
+use crate::parts::contacts::StoredContacts;
 use crate::parts::diary::StoredDiary;
 use crate::parts::diary::calls::DiaryCalls;
 use crate::parts::funds::Funds;
@@ -87,6 +89,7 @@ pub(crate) struct Parts {
     pub backup_starts: StoredBackupStarts,
     pub wake_token: StoredWakeToken,
     pub profile: StoredProfile,
+    pub contacts: StoredContacts,
     pub accepted: AcceptedPayments,
     pub purses: Purses,
     pub till: Till,

@@ -17,6 +17,8 @@ use crate::{
 pub enum Error {
     #[error("the wallet {} {problem}", path.display())]
     Store { path: PathBuf, problem: Problem },
+    #[error(transparent)]
+    Lookup(#[from] crate::LookupError),
     #[error("{0} is not in the directory")]
     UnknownRelay(RelayId),
     #[error("id {0} already names a payment with another invoice, amount or memo")]

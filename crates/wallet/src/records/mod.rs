@@ -17,6 +17,7 @@ pub(crate) mod ids;
 pub(crate) mod incoming;
 pub(crate) mod joining;
 pub(crate) mod life;
+pub(crate) mod lookup;
 pub(crate) mod mark;
 pub(crate) mod note;
 pub(crate) mod orders;

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::name::KnownName;
+use tallyfern_wire::number::Number;
 use tallyfern_wire::sale::{Details, Moment, Slip};
+use tallyfern_wire::upgrade;
 
 use crate::records::note::OwnNote;
 
@@ -14,6 +16,9 @@ pub struct Purchase {
     pub payee_name: Option<KnownName>,
     /// The payment is a note, from a purse.
     pub(crate) note: Option<OwnNote>,
+    /// The one under which its payee was found.
+    #[serde(with = "upgrade::added_since_0_8")]
+    pub number: Option<Number>,
 }
 
 impl Purchase {
@@ -21,7 +26,7 @@ impl Purchase {
     pub(crate) fn brief(&self) -> Option<Box<Self>> {
         let details = Details { payer_name: None, return_to: None, ..self.slip.details().clone() };
         let slip = Slip::new(Moment::default(), details);
-        let brief = Self { slip, payee_name: self.payee_name.clone(), note: self.note };
+        let brief = Self { slip, payee_name: self.payee_name.clone(), ..*self };
         (brief != Self::default()).then(|| brief.into())
     }
 }

@@ -13,7 +13,10 @@ impl Wallet {
     pub(super) fn on_diary_frame(&mut self, link: LinkId, bytes: &[u8]) {
         self.parts.write_pages().on_courier_frame(link, bytes);
         self.parts.read_pages().on_reader_frame(link, bytes);
-        self.parts.diary.reading.iter().for_each(|it| self.parts.profile.recall(it.profile()));
+        if let Some(reading) = &self.parts.diary.reading {
+            self.parts.profile.recall(reading.profile());
+            self.parts.contacts.recall(reading.contacts());
+        }
         self.parts.read_pages().on_later_pages(link, bytes);
     }
 

@@ -1,6 +1,7 @@
 //! The root. It routes each input, and fixes the order of a turn.
 
 mod checks;
+mod contacts;
 mod directories;
 mod doubts;
 mod frames;
@@ -184,6 +185,7 @@ impl Wallet {
         self.parts.recover_channel().tell_of_doubts();
         if self.parts.backups().keeps_diary() {
             self.parts.diary.tell_profile(&self.parts.profile);
+            self.parts.diary.tell_contacts(&self.parts.contacts);
         }
         let is_unsaved = self.parts.is_unsaved();
         self.parts.write_pages().write_diary(is_unsaved);

@@ -148,7 +148,8 @@ impl Wallet {
         let (now, invoice) = (Moment::of_ms(self.parts.context.now_ms()), &order.invoice);
         let details = self.profile().details_for(invoice, refund_of, || self.invoice().payee);
         let payee_name = invoice.payee_name(&self.parts.directory, now);
-        (order, Purchase { slip: Slip::new(now, details), payee_name, note: None })
+        let number = invoice.listing().map(|it| it.number());
+        (order, Purchase { slip: Slip::new(now, details), payee_name, note: None, number })
     }
 
     /// It holds for the invoices and payments that are made from now on.

@@ -57,7 +57,13 @@ pub fn sheet(dice: &mut Dice) -> Option<()> {
     let text = dice.of(["", "sep=;\n", "Wages\n\n"]).to_owned()
         + &rows.join(dice.of(["\n", "\r\n", "\r"]));
     let text = now_and_then_spoiled(text, dice).replace('@', &KEYS.invoices[0].to_string());
-    let rows = sheet::read(&text, currency.parse().ok().as_ref(), Stated { mark, total }).ok()?;
+    let rows = sheet::read(
+        &text,
+        currency.parse().ok().as_ref(),
+        Stated { mark, total },
+        &Default::default(),
+    )
+    .ok()?;
     let sum: u128 = rows.iter().map(|row| u128::from(row.terms.amount)).sum();
     assert!(total.is_none_or(|total| sum == total.into()), "a sheet with another total is taken");
     Some(())

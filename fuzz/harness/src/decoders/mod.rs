@@ -51,6 +51,7 @@ const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
     text::invoice,
     text::request,
     text::reference,
+    text::number,
     text::address,
     text::words,
     text::directory,

@@ -11,9 +11,11 @@ use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::directory::{Directory, DirectoryDifference, DirectoryDigests};
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::name::{Card, Certificate, Name};
+use tallyfern_wire::number::Dialling;
 use tallyfern_wire::payment::ticket::{PaymentTicket, TicketTerms};
 use tallyfern_wire::payment::{Note, PaymentSecret};
 use tallyfern_wire::purse::{NoteSecret, SealedTender, Tender, TenderedNote};
+use tallyfern_wire::registrar::Listed;
 use tallyfern_wire::request::PaymentRequest;
 use tallyfern_wire::sale::{Bill, Moment, Slip};
 use tallyfern_wire::secrets::{MAX_LINK_KEYS, ServerSecrets};
@@ -95,6 +97,23 @@ pub fn named_order(dice: &mut Dice) -> Option<()> {
     let request = PaymentRequest::new(invoice, None, String::new()).ok()?;
     assert_eq!(request.to_string().parse().as_ref(), Ok(&request));
     drop(Qr::new(&request));
+    Some(())
+}
+
+/// A number that is taken reads the same once it is written out, and a changed listing is refused.
+pub fn number(dice: &mut Dice) -> Option<()> {
+    let (dialling, key) = (Dialling::new(254, "0", vec![9]), Who::Phone(0).seed().identity_key());
+    let typed = spoiled(dice.of(["+254 (0)712-345678", "0712345678", "523456"]), dice);
+    let number = dialling.read(&String::from_utf8_lossy(&typed)).ok()?;
+    assert_eq!(dialling.read(&number.to_string()), Ok(number));
+    let listed =
+        Listed::new(&key, (number, "Tea".parse().unwrap()), KEYS.invoices[0].to_bytes(), 1);
+    let request = PaymentRequest::from(listed.open().unwrap());
+    let answer = codec::decode::<Listed>(&spoiled(codec::encode(&listed), dice)).ok();
+    let read = answer.and_then(|it| it.open().ok());
+    let read = read
+        .or(reread::<PaymentRequest>(&spoiled(request.to_string(), dice)).map(|it| it.invoice))?;
+    assert!(read.listing().is_none_or(|it| it == listed.listing()), "a changed listing is taken");
     Some(())
 }
 

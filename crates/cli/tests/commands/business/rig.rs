@@ -28,8 +28,7 @@ impl Daemon {
     }
 
     pub fn client(&self, token: &str) -> Client {
-        let agent = Agent::config_builder().proxy(None).http_status_as_error(false).build().into();
-        Client { agent, url: self.url.clone(), token: token.into() }
+        Client::new(&self.url, token)
     }
 }
 
@@ -44,6 +43,15 @@ pub struct Client {
 }
 
 impl Client {
+    pub fn new(url: &str, token: &str) -> Self {
+        let agent = Agent::config_builder().proxy(None).http_status_as_error(false).build().into();
+        Self { agent, url: url.into(), token: token.into() }
+    }
+
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
     /// `line` is the method and the path.
     pub fn attempt(&self, line: &str, body: &Value) -> Result<(u16, Value), ureq::Error> {
         let (method, path) = line.split_once(' ').unwrap();

@@ -7,6 +7,7 @@ mod faults;
 mod late;
 mod names;
 mod notes;
+mod numbers;
 mod orders;
 mod repeats;
 mod rig;

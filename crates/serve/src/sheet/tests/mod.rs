@@ -5,7 +5,12 @@ use super::*;
 
 /// Reads `text`, in which `@` stands for an invoice.
 fn rows(text: &str, mark: Option<DecimalMark>) -> Result<Vec<Row>, Refusal> {
-    read(&text.replace('@', INVOICE), "KES:2".parse().ok().as_ref(), Stated { mark, total: None })
+    read(
+        &text.replace('@', INVOICE),
+        "KES:2".parse().ok().as_ref(),
+        Stated { mark, total: None },
+        &Payees::default(),
+    )
 }
 
 fn amounts(text: &str) -> Vec<Amount> {

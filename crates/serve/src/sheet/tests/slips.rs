@@ -4,7 +4,7 @@ use super::*;
 
 fn paid(text: &str, currency: &str, total: Option<Amount>) -> Option<Vec<Amount>> {
     let (text, stated) = (text.replace('@', INVOICE), Stated { mark: None, total });
-    let rows = read(&text, currency.parse().ok().as_ref(), stated).ok()?;
+    let rows = read(&text, currency.parse().ok().as_ref(), stated, &Payees::default()).ok()?;
     Some(rows.iter().map(|it| it.terms.amount).collect())
 }
 

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_channel::Terms;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::channel::ExitSignatures;
+use tallyfern_wire::number::Number;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::payment::ticket::PaymentTicket;
 use tallyfern_wire::phone::Outcome;
@@ -17,6 +18,7 @@ use tallyfern_wire::{
 };
 
 use crate::parts::channels::{Channels, ChannelsRecord};
+use crate::parts::contacts::DatedContact;
 use crate::parts::diary::Diary;
 use crate::parts::diary::assurance::Assurance;
 use crate::parts::diary::deliveries::DeliveredRun;
@@ -72,6 +74,7 @@ pub(crate) enum Subject {
     Awaited(PaymentHash),
     /// By the first number of its run. No two runs share a payment.
     Delivered(u64),
+    Contact(Number),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -108,6 +111,7 @@ pub(crate) enum Entry {
     Awaited(PaymentHash, Option<Box<Accepted>>),
     /// It goes ahead of these payments' own entries.
     Delivered(DeliveredRun),
+    Contact(Number, Box<DatedContact>),
 }
 
 impl Entry {
@@ -132,6 +136,7 @@ impl Entry {
             Self::Delivered(run) => Subject::Delivered(run.first()),
             Self::Ids(_) => Subject::Ids,
             Self::Profile(_) => Subject::Profile,
+            Self::Contact(number, _) => Subject::Contact(number),
             Self::Revision(ref it) => Subject::Revision(it.number, it.revised_ms),
         }
     }

@@ -33,6 +33,7 @@ use tallyfern_wire::{GroupId, Height, PaymentHash, RelayId, Tag, TowerId, upgrad
 
 use crate::context::Context;
 use crate::effects::Effects;
+use crate::parts::contacts::Contacts;
 use crate::parts::diary::deliveries::DeliveredRun;
 use crate::parts::diary::doubting::Doubting;
 use crate::parts::diary::entry::{Begun, Entry, Progress, Subject};
@@ -176,6 +177,17 @@ impl StoredDiary {
             && self.writer.print(Subject::Profile) != print()
         {
             self.edit().writer.tell(Entry::Profile(profile.clone().into()), print(), Haste::Soon);
+        }
+    }
+
+    /// Likewise.
+    pub fn tell_contacts(&mut self, contacts: &Contacts) {
+        for (number, dated) in contacts.dated() {
+            let print = Some(Print::of(&dated.set_ms));
+            if self.writer.has_told_all() && self.writer.print(Subject::Contact(number)) != print {
+                let entry = Entry::Contact(number, dated.clone().into());
+                self.edit().writer.tell(entry, print, Haste::Soon);
+            }
         }
     }
 

@@ -17,6 +17,7 @@ use tallyfern_wire::payment::Face;
 use tallyfern_wire::{GroupId, Tag, TowerId, upgrade};
 
 pub(crate) use self::history::{Dating, RecalledTransfer};
+use crate::parts::contacts::Contacts;
 use crate::parts::diary::entry::{
     Begun, ChannelName, ChannelStage, ChannelTerms, Entry, Head, Standing, Subject,
 };
@@ -54,6 +55,8 @@ pub(crate) struct Reading {
     /// Those that were not sent ahead of others. Only they show that each earlier one is due.
     #[serde(with = "upgrade::added_since_0_7")]
     in_turn: PageSet,
+    #[serde(with = "upgrade::added_since_0_8")]
+    contacts: Contacts,
 }
 
 pub(crate) struct RecalledChannel<'a> {
@@ -120,6 +123,8 @@ impl Reading {
                 if told.set_ms > self.profile.set_ms {
                     self.profile = *told;
                 }
+            } else if let Entry::Contact(number, told) = entry {
+                self.contacts.take_in(number, *told);
             } else if let Entry::Ids(ids) = &entry {
                 self.ids = IdSet::union([&self.ids, ids]);
             } else if self.entries.get(&key).is_none_or(|(known, _)| replaces(*known)) {
@@ -166,6 +171,10 @@ impl Reading {
 
     pub fn groups(&self) -> &BTreeMap<GroupId, PageId> {
         &self.groups
+    }
+
+    pub fn contacts(&self) -> &Contacts {
+        &self.contacts
     }
 
     pub fn profile(&self) -> &DatedProfile {

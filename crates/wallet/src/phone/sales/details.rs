@@ -2,6 +2,7 @@
 
 use tallyfern_wire::Reference;
 use tallyfern_wire::name::KnownName;
+use tallyfern_wire::number::Number;
 use tallyfern_wire::sale::OrderName;
 
 use crate::phone::Entry;
@@ -17,6 +18,8 @@ pub struct SaleDetails {
     pub name: Option<KnownName>,
     /// 16 hex digits that tell the other party's wallet from others.
     pub wallet: Option<String>,
+    /// The phone's or till's number that this wallet has paid.
+    pub payee_number: Option<Number>,
     pub order: Option<OrderName>,
     pub refund_of: Option<Reference>,
     /// For a note: the reference of its sale, which is that of the sale's largest note.
@@ -41,6 +44,7 @@ impl SaleDetails {
             sold_ms: slip.sold().map_or(*created_ms, |it| it.unix_ms().min(*created_ms)),
             name,
             wallet: mark.map(|it| it.to_string()),
+            payee_number: payment.outgoing().and_then(|it| it.purchase.number),
             order: bill.map(|it| it.order().clone()),
             refund_of: slip.details().refund_of,
             part_of: slip.details().part_of,

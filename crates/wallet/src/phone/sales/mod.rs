@@ -224,6 +224,7 @@ impl Phone {
     pub fn check_purchases(&self, orders: &[Order]) -> Result<(), Error> {
         let mut ids = std::collections::BTreeMap::new();
         for Order { id, invoice, amount, .. } in orders {
+            self.wallet.check_listing(invoice)?;
             let Some(bill) = invoice.bill() else { continue };
             let (payee, order) = (PayeeMark::of(&invoice.payee), bill.order().clone());
             let stored = outgoing(&self.store.about(&Topic::Purchase(payee, bill))?);

@@ -10,6 +10,7 @@ use tallyfern_wire::upgrade::{Format, Layout};
 
 use super::sealing::{Cipher, Place};
 use super::{Papers, Store, at};
+use crate::parts::contacts::Contacts;
 use crate::parts::profile::DatedProfile;
 use crate::phone::{Error, Problem, Words};
 use crate::{OrderId, Setup, Wallet};
@@ -45,6 +46,8 @@ struct Outline {
     /// The lines that could still change. They are left out, and come from the diary.
     unfinished: BTreeSet<u64>,
     profile: DatedProfile,
+    #[serde(with = "tallyfern_wire::upgrade::added_since_0_8")]
+    contacts: Contacts,
 }
 
 /// For [`crate::phone::Phone::restore_with_history`].
@@ -83,6 +86,7 @@ impl Store {
             end,
             unfinished,
             profile: wallet.parts.profile.clone(),
+            contacts: wallet.parts.contacts.clone(),
         };
         let plain = [OUTLINE.encode(&outline), papers.encode()].concat();
         let backup = [MAGIC, &self.cipher.seal(PLACE, &plain)].concat();
@@ -113,6 +117,7 @@ impl HistoryBackup {
     pub(in crate::phone) fn recover(&self, setup: Setup) -> Wallet {
         let mut wallet = Wallet::recover_after(setup, self.outline.end.1);
         wallet.parts.profile.recall(&self.outline.profile);
+        wallet.parts.contacts.recall(&self.outline.contacts);
         wallet
     }
 }

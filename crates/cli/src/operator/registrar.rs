@@ -1,0 +1,129 @@
+//! `registrar`: the register of phone numbers and till numbers.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::{Args, Subcommand};
+use tallyfern_registrar::{Book, Folder, NewEntry, dialling_of};
+use tallyfern_wire::directory::Directory;
+
+use crate::process::{self, LogFormat};
+use crate::terminal::{say, warn};
+use crate::up::DEFAULT_DATA_DIR;
+
+/// For handshakes and callers. The book has threads of its own.
+const THREADS: NonZeroUsize = NonZeroUsize::new(2).unwrap();
+
+#[derive(Args)]
+#[command(after_help = "Example, while `tallyfern up` runs in this folder:
+  tallyfern policy --registrar $(tallyfern registrar init --country KE --address 127.0.0.1:7440)
+  tallyfern registrar serve &
+  tallyfern registrar add 0712345678 $(tallyfern wallet invoice --wallet bob) 'Bob Otieno'")]
+pub struct Options {
+    #[command(subcommand)]
+    command: Command,
+    /// The registrar's key, token and numbers.
+    #[arg(long, global = true, value_name = "DIR")]
+    #[arg(env = "TALLYFERN_REGISTRAR", default_value = "registrar")]
+    folder: PathBuf,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Make a registrar, and print its code for `policy --registrar`.
+    Init {
+        /// Whose numbers can be typed with no country code, such as KE.
+        #[arg(long)]
+        country: String,
+        /// What phones dial, by UDP and TCP.
+        #[arg(long, value_name = "HOST:PORT")]
+        address: String,
+        /// Any folder with the network's directory.toml.
+        #[arg(long, value_name = "DIR", env = "TALLYFERN_DATA", default_value = DEFAULT_DATA_DIR)]
+        data: PathBuf,
+    },
+    /// Print its code again, as after a change to registrar.toml.
+    Code,
+    /// Replace its key, and print the new code. The numbers stay.
+    NewKey,
+    /// Answer phones, and the operator's systems.
+    Serve {
+        /// It speaks plain HTTP, so keep it on a private network. Port 0 takes a free one.
+        #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7430")]
+        http: SocketAddr,
+    },
+    /// Register a number, once you have checked its customer.
+    Add {
+        /// A phone's, or a till's of 5 to 7 digits.
+        number: String,
+        /// The wallet's plain invoice.
+        invoice: String,
+        /// What payers are shown.
+        name: String,
+        /// How many numbers this wallet may look up in a day, as for a payroll [default: 100]
+        #[arg(long, value_name = "COUNT")]
+        lookups_a_day: Option<u32>,
+        // Off, as a slip would send one customer's money to another (journal 9192).
+        /// Take the number from another wallet.
+        #[arg(long)]
+        replace: bool,
+    },
+    /// Show a number's entry, as JSON.
+    Show { number: String },
+    /// Take a number out of the register.
+    Remove { number: String },
+}
+
+pub fn run(Options { command, folder: path }: &Options) -> anyhow::Result<ExitCode> {
+    let open = || Folder::open(path);
+    match command {
+        Command::Init { country, address, data } => {
+            let authority = Directory::read(&data.join("directory.toml"), None)?.authority;
+            say(Folder::create(path, authority, address, dialling_of(country)?)?.entry()?)?
+        }
+        Command::Code => say(open()?.entry()?)?,
+        Command::NewKey => {
+            open()?.replace_key()?;
+            warn(
+                "Give this to `tallyfern policy --registrar`, and then restart `registrar serve`.",
+            );
+            say(open()?.entry()?)?
+        }
+        &Command::Serve { http } => serve(&open()?, http)?,
+        &Command::Add { ref number, ref invoice, ref name, lookups_a_day, replace } => {
+            let entry =
+                NewEntry { invoice: invoice.clone(), name: name.clone(), lookups_a_day, replace };
+            let mut book = open()?.book()?;
+            book.put_all(&[(book.number(number)?, entry)])?;
+            show(&book, number)?
+        }
+        Command::Show { number } => show(&open()?.book()?, number)?,
+        Command::Remove { number } => {
+            let mut book = open()?.book()?;
+            let number = book.number(number)?;
+            book.remove(number)?;
+            say(format_args!("{number} is not registered."))?
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn show(book: &Book, number: &str) -> anyhow::Result<()> {
+    let number = book.number(number)?;
+    let entry = book.get(number)?.with_context(|| format!("{number} is not registered"))?;
+    Ok(say(serde_json::to_string(&entry)?)?)
+}
+
+/// No signal is handled: all that it has acknowledged is on the disk.
+fn serve(folder: &Folder, http: SocketAddr) -> anyhow::Result<()> {
+    process::start_node_logging(LogFormat::Text)?;
+    process::raise_open_file_limit()?;
+    process::runtime(THREADS)?.block_on(async {
+        let (bound, work) = tallyfern_registrar::start(folder, http).await?;
+        say(format_args!("Serving on http://{bound}"))?;
+        work.await
+    })
+}

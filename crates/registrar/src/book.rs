@@ -1,0 +1,248 @@
+//! The numbers, in SQLite. Memory holds only its cache of pages, however many they are.
+
+use std::path::Path;
+use std::time::Duration;
+
+use rusqlite::{Connection, OpenFlags, OptionalExtension, TransactionBehavior, params};
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::PhoneId;
+use tallyfern_wire::invoice::Invoice;
+use tallyfern_wire::name::Name;
+use tallyfern_wire::number::Number;
+use tallyfern_wire::request::PaymentRequest;
+
+use crate::folder::Config;
+
+const VERSION: u8 = 1;
+/// `holder` is the wallet's link key. `asked` has the numbers that each caller has looked up, by day.
+const SCHEMA: &str = "
+    CREATE TABLE IF NOT EXISTS numbers (
+        number INTEGER PRIMARY KEY,
+        holder BLOB NOT NULL,
+        name TEXT NOT NULL,
+        invoice BLOB NOT NULL,
+        lookups_a_day INTEGER
+    ) STRICT;
+    CREATE INDEX IF NOT EXISTS numbers_by_holder ON numbers (holder);
+    CREATE TABLE IF NOT EXISTS asked (
+        day INTEGER NOT NULL,
+        caller BLOB NOT NULL,
+        number INTEGER NOT NULL,
+        PRIMARY KEY (day, caller, number)
+    ) STRICT, WITHOUT ROWID;";
+/// Each question counts its caller's rows of the day.
+const MAX_LOOKUPS_A_DAY: u32 = 100_000;
+const LOCK_WAIT: Duration = Duration::from_secs(8);
+const DAY_MS: u64 = 86_400_000;
+
+#[derive(Debug, thiserror::Error)]
+pub enum BookError {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0} belongs to another wallet. If it has changed hands, say so with `replace`")]
+    Taken(Number),
+    #[error("the book cannot be used: {0}")]
+    Storage(#[from] rusqlite::Error),
+}
+
+fn invalid(cause: impl ToString) -> BookError {
+    BookError::Invalid(cause.to_string())
+}
+
+/// What the operator says of a number, once it has checked the customer.
+#[derive(Clone, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewEntry {
+    pub invoice: String,
+    pub name: String,
+    pub lookups_a_day: Option<u32>,
+    /// The number may be taken from another wallet.
+    #[serde(default)]
+    pub replace: bool,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Entry {
+    pub number: String,
+    pub name: String,
+    pub invoice: String,
+    pub lookups_a_day: Option<u32>,
+}
+
+/// A number's name, and the bytes of its invoice.
+pub(crate) type Row = (Name, Vec<u8>);
+
+pub struct Book {
+    connection: Connection,
+    config: Config,
+}
+
+impl Book {
+    pub(crate) fn create(path: &Path) -> Result<(), BookError> {
+        let connection = Connection::open(path)?;
+        connection.pragma_update(None, "journal_mode", "WAL")?;
+        connection.execute_batch(SCHEMA)?;
+        Ok(connection.pragma_update(None, "user_version", VERSION)?)
+    }
+
+    /// A lost file is not made anew, as an empty book would call every number unknown.
+    pub(crate) fn open(path: &Path, config: Config) -> Result<Self, BookError> {
+        let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+        connection.busy_timeout(LOCK_WAIT)?;
+        connection.pragma_update(None, "synchronous", "FULL")?;
+        match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
+            VERSION => Ok(Self { connection, config }),
+            other => Err(invalid(format!(
+                "it has format version {other}, and this release reads version {VERSION}"
+            ))),
+        }
+    }
+
+    /// For a connection that only counts look-ups: a power cut may forget the last of those.
+    pub(crate) fn without_syncs(self) -> Result<Self, BookError> {
+        self.connection.pragma_update(None, "synchronous", "NORMAL")?;
+        Ok(self)
+    }
+
+    pub fn number(&self, text: &str) -> Result<Number, BookError> {
+        self.config.dialling.read(text).map_err(invalid)
+    }
+
+    fn check(&self, new: &NewEntry) -> Result<(Name, Invoice), BookError> {
+        let invoice = new.invoice.parse::<PaymentRequest>().map_err(invalid)?.invoice;
+        invoice.payee.check_authority(&self.config.authority).map_err(invalid)?;
+        if invoice.bill().is_some() {
+            return Err(invalid("that request is for one order. Give the wallet's plain invoice"));
+        }
+        if new.lookups_a_day > Some(MAX_LOOKUPS_A_DAY) {
+            return Err(invalid(format!("`lookups_a_day` can be up to {MAX_LOOKUPS_A_DAY}")));
+        }
+        Ok((new.name.parse().map_err(invalid)?, invoice))
+    }
+
+    /// Stores all or none, on the disk. Tells how many numbers are new.
+    pub fn put_all(&mut self, entries: &[(Number, NewEntry)]) -> Result<usize, BookError> {
+        let check = |(number, new): &(Number, NewEntry)| {
+            self.check(new).map_err(|cause| invalid(format!("{number}: {cause}")))
+        };
+        let checked = entries.iter().map(check).collect::<Result<Vec<_>, _>>()?;
+        let writing = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        let mut new_count = 0;
+        for ((number, new), (name, invoice)) in entries.iter().zip(checked) {
+            let mut stored =
+                writing.prepare_cached("SELECT invoice FROM numbers WHERE number = ?")?;
+            let stored: Option<Vec<u8>> =
+                stored.query_row([number.digits()], |row| row.get(0)).optional()?;
+            let is_own = |bytes: &Vec<u8>| {
+                Invoice::from_bytes(bytes)
+                    .is_ok_and(|it| it.payee.payment_key == invoice.payee.payment_key)
+            };
+            if !new.replace && !stored.iter().all(is_own) {
+                return Err(BookError::Taken(*number));
+            }
+            new_count += usize::from(stored.is_none());
+            let (holder, name, bytes) =
+                (invoice.payee.phone.0, name.to_string(), invoice.to_bytes());
+            let row = params![number.digits(), holder, name, bytes, new.lookups_a_day];
+            writing.prepare_cached("REPLACE INTO numbers VALUES (?, ?, ?, ?, ?)")?.execute(row)?;
+        }
+        Ok(writing.commit().map(|()| new_count)?)
+    }
+
+    /// Safe to repeat.
+    pub fn remove(&mut self, number: Number) -> Result<(), BookError> {
+        self.connection.execute("DELETE FROM numbers WHERE number = ?", [number.digits()])?;
+        Ok(())
+    }
+
+    pub fn get(&self, number: Number) -> Result<Option<Entry>, BookError> {
+        let Some(((name, invoice), lookups_a_day)) = read(&self.connection, number)? else {
+            return Ok(None);
+        };
+        let invoice = Invoice::from_bytes(&invoice).map_err(invalid)?.to_string();
+        Ok(Some(Entry {
+            number: number.to_string(),
+            name: name.to_string(),
+            invoice,
+            lookups_a_day,
+        }))
+    }
+
+    /// `None` for each number past the caller's limit. One that it has asked for today is free, so
+    /// that neither a repeated payroll nor a replayed hello uses the limit up.
+    pub(crate) fn look_up(
+        &mut self,
+        caller: PhoneId,
+        numbers: &[Number],
+        now_ms: u64,
+    ) -> Result<Vec<Option<Option<Row>>>, BookError> {
+        let (day, Config { lookups_a_day, strangers_lookups_a_day, .. }) =
+            (now_ms / DAY_MS, &self.config);
+        let book = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        let own_limit: Option<u32> = book
+            .prepare_cached("SELECT max(ifnull(lookups_a_day, ?)) FROM numbers WHERE holder = ?")?
+            .query_row(params![lookups_a_day, caller.0], |row| row.get(0))?;
+        let (caller, limit) =
+            own_limit.map_or((&[][..], *strangers_lookups_a_day), |it| (&caller.0[..], it));
+        let mut used: u32 = book
+            .prepare_cached("SELECT count(*) FROM asked WHERE day = ? AND caller = ?")?
+            .query_row(params![day, caller], |row| row.get(0))?;
+        let mut answers = Vec::new();
+        for &number in numbers {
+            let row = params![day, caller, number.digits()];
+            let query = "SELECT 1 FROM asked WHERE (day, caller, number) = (?, ?, ?)";
+            let is_repeat = book.prepare_cached(query)?.exists(row)?;
+            let is_allowed = is_repeat || used < limit;
+            if is_allowed && !is_repeat {
+                used += 1;
+                book.prepare_cached("INSERT INTO asked VALUES (?, ?, ?)")?.execute(row)?;
+            }
+            answers.push(is_allowed.then(|| read(&book, number)).transpose()?);
+        }
+        // Each question clears more of the past days than it adds.
+        let clear = "DELETE FROM asked WHERE (day, caller, number) IN
+            (SELECT * FROM asked WHERE day < ? LIMIT ?)";
+        book.prepare_cached(clear)?.execute(params![day, 4 * numbers.len()])?;
+        book.commit()?;
+        Ok(answers.into_iter().map(|it| it.map(|found| found.map(|(row, _)| row))).collect())
+    }
+}
+
+fn read(book: &Connection, number: Number) -> Result<Option<(Row, Option<u32>)>, BookError> {
+    let query = "SELECT name, invoice, lookups_a_day FROM numbers WHERE number = ?";
+    let row = book.prepare_cached(query)?.query_row([number.digits()], |row| row.try_into());
+    let Some((name, invoice, limit)): Option<(String, _, _)> = row.optional()? else {
+        return Ok(None);
+    };
+    Ok(Some(((name.parse().map_err(invalid)?, invoice), limit)))
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfern_wire::crypto::{DhPublic, VerifyKey};
+
+    use super::*;
+    use crate::{Folder, dialling_of};
+
+    #[test]
+    fn strangers_share_one_limit_however_many_keys_they_make_and_it_ends_with_the_day() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder =
+            Folder::create(dir.path(), VerifyKey([1; 32]), "a:1", dialling_of("KE").unwrap());
+        let mut book = folder.unwrap().book().unwrap();
+        let mut answered = |key: u8, first: u32, day: u64| {
+            let numbers = (first..first + 256).map(|it| book.number(&format!("5{it:05}")).unwrap());
+            let numbers = Vec::from_iter(numbers);
+            book.look_up(DhPublic([key; 32]), &numbers, day * DAY_MS)
+                .unwrap()
+                .iter()
+                .flatten()
+                .count()
+        };
+        let counts = [0, 1, 2, 3, 4].map(|key| answered(key, u32::from(key) * 256, 1));
+        assert_eq!(counts, [256, 256, 256, 232, 0]);
+        assert_eq!([answered(9, 0, 1), answered(9, 9000, 2)], [256, 256]);
+        let rows = book.connection.query_row("SELECT count(*) FROM asked", [], |row| row.get(0));
+        assert_eq!(rows, Ok(256));
+    }
+}

@@ -1,0 +1,121 @@
+//! The HTTP interface, for the operator's own systems. It lists nothing.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use http_body_util::{BodyExt, Limited};
+use percent_encoding::percent_decode_str;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use subtle::ConstantTimeEq;
+use tallyfern_admin::http::{Answer, Handler, Request, StatusCode, answer};
+use tokio::task::spawn_blocking;
+
+use crate::{Book, BookError, Folder, NewEntry};
+
+const MAX_BODY_BYTES: usize = 2 << 20;
+const MAX_ENTRIES: usize = 1000;
+
+type Outcome = Result<(StatusCode, Value), (StatusCode, String)>;
+
+impl From<BookError> for (StatusCode, String) {
+    fn from(error: BookError) -> Self {
+        let status = match error {
+            BookError::Invalid(_) => StatusCode::UNPROCESSABLE_ENTITY,
+            BookError::Taken(_) => StatusCode::CONFLICT,
+            BookError::Storage(_) => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        (status, error.to_string())
+    }
+}
+
+pub(crate) struct Desk {
+    book: Arc<Mutex<Book>>,
+    token: String,
+}
+
+impl Desk {
+    pub fn open(folder: &Folder) -> anyhow::Result<Self> {
+        Ok(Self { book: Arc::new(folder.book()?.into()), token: folder.token()? })
+    }
+
+    fn admits(&self, request: &Request) -> bool {
+        let header = request.headers().get("authorization").and_then(|it| it.to_str().ok());
+        header.and_then(|it| it.split_once(' ')).is_some_and(|(scheme, token)| {
+            scheme.eq_ignore_ascii_case("bearer")
+                && token.trim().as_bytes().ct_eq(self.token.as_bytes()).into()
+        })
+    }
+
+    async fn carry_out(&self, request: Request) -> Outcome {
+        if !self.admits(&request) {
+            return Err((StatusCode::UNAUTHORIZED, "this needs the registrar's token".into()));
+        }
+        let (head, body) = request.into_parts();
+        let too_large =
+            |_| (StatusCode::PAYLOAD_TOO_LARGE, format!("a body has up to {MAX_BODY_BYTES} bytes"));
+        let body =
+            Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(too_large)?.to_bytes();
+        let book = self.book.clone();
+        let work = move || {
+            let path = percent_decode_str(head.uri.path()).decode_utf8_lossy();
+            let mut book = book.lock().expect("a panic ends the process");
+            route(&mut book, head.method.as_str(), &path, &body)
+        };
+        spawn_blocking(work)
+            .await
+            .map_err(|it| (StatusCode::SERVICE_UNAVAILABLE, it.to_string()))?
+    }
+}
+
+impl Handler for Desk {
+    async fn answer(&self, request: Request) -> Answer {
+        let outcome = self.carry_out(request).await;
+        let (status, body) =
+            outcome.unwrap_or_else(|(status, it)| (status, json!({"message": it})));
+        answer(status, "application/json", body.to_string())
+    }
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, (StatusCode, String)> {
+    serde_json::from_slice(body).map_err(|cause| (StatusCode::BAD_REQUEST, cause.to_string()))
+}
+
+fn route(book: &mut Book, method: &str, path: &str, body: &[u8]) -> Outcome {
+    match (method, &Vec::from_iter(path.split('/'))[..]) {
+        ("PUT", ["", "v1", "numbers", number]) => {
+            let number = book.number(number)?;
+            let is_new = book.put_all(&[(number, parse(body)?)])? > 0;
+            Ok((
+                if is_new { StatusCode::CREATED } else { StatusCode::OK },
+                json!(book.get(number)?),
+            ))
+        }
+        ("GET", ["", "v1", "numbers", number]) => {
+            let number = book.number(number)?;
+            let unlisted = || (StatusCode::NOT_FOUND, format!("{number} is not registered"));
+            Ok((StatusCode::OK, json!(book.get(number)?.ok_or_else(unlisted)?)))
+        }
+        ("DELETE", ["", "v1", "numbers", number]) => {
+            book.remove(book.number(number)?)?;
+            Ok((StatusCode::OK, json!({})))
+        }
+        ("POST", ["", "v1", "numbers"]) => put_many(book, parse(body)?),
+        _ => Err((StatusCode::NOT_FOUND, "there is no such call".into())),
+    }
+}
+
+fn put_many(book: &mut Book, entries: BTreeMap<String, NewEntry>) -> Outcome {
+    if entries.len() > MAX_ENTRIES {
+        return Err((
+            StatusCode::PAYLOAD_TOO_LARGE,
+            format!("a call has up to {MAX_ENTRIES} numbers"),
+        ));
+    }
+    let read = |(text, entry): (String, _)| match book.number(&text) {
+        Ok(number) => Ok((number, entry)),
+        Err(cause) => Err(BookError::Invalid(format!("{text:?}: {cause}"))),
+    };
+    let entries = entries.into_iter().map(read).collect::<Result<Vec<_>, _>>()?;
+    Ok((StatusCode::OK, json!({"new": book.put_all(&entries)?})))
+}

@@ -1,0 +1,157 @@
+//! A registrar's files: its settings, its key, the token of its HTTP interface, and the book.
+
+use std::fs::{self, DirBuilder};
+use std::io::Write;
+use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use tallyfern_wire::config::read_toml;
+use tallyfern_wire::crypto::{Secret, VerifyKey};
+use tallyfern_wire::files::sync_path;
+use tallyfern_wire::number::Dialling;
+use tallyfern_wire::registrar::Registrar;
+use tempfile::NamedTempFile;
+
+use crate::Book;
+
+/// Written last, so a folder that has it is complete.
+const CONFIG: &str = "registrar.toml";
+const KEY: &str = "key";
+const TOKEN: &str = "token";
+const BOOK: &str = "numbers.db";
+/// A name, its colon and its port.
+const MAX_ADDRESS_BYTES: usize = 260;
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Config {
+    /// The network's name.
+    pub authority: VerifyKey,
+    /// What phones dial.
+    address: String,
+    /// For each wallet that has a number, unless its entry says otherwise.
+    pub lookups_a_day: u32,
+    /// For all the wallets that have none, together, as anybody can make more of those.
+    pub strangers_lookups_a_day: u32,
+    pub dialling: Dialling,
+}
+
+impl Config {
+    /// On every interface, unless the address is a loopback one.
+    pub fn listen(&self) -> String {
+        match self.address.parse::<SocketAddr>() {
+            Ok(own) if own.ip().is_loopback() => own.to_string(),
+            _ => format!("[::]:{}", port_of(&self.address).unwrap_or_default()),
+        }
+    }
+}
+
+fn port_of(address: &str) -> Option<u16> {
+    let (host, port) = address.rsplit_once(':').filter(|_| address.len() <= MAX_ADDRESS_BYTES)?;
+    let is_plain = !host.is_empty() && host.bytes().all(|it| it.is_ascii_graphic() && it != b'/');
+    port.parse().ok().filter(|&port| port > 0 && is_plain)
+}
+
+pub struct Folder {
+    path: PathBuf,
+    config: Config,
+}
+
+impl Folder {
+    pub fn create(
+        path: &Path,
+        authority: VerifyKey,
+        address: &str,
+        dialling: Dialling,
+    ) -> anyhow::Result<Self> {
+        ensure!(
+            port_of(address).is_some(),
+            "an address is HOST:PORT, such as numbers.example:7440"
+        );
+        ensure!(!path.join(CONFIG).exists(), "{} has a registrar already", path.display());
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
+        made.with_context(|| format!("cannot create {}", path.display()))?;
+        let config = Config {
+            authority,
+            address: address.into(),
+            lookups_a_day: 100,
+            strangers_lookups_a_day: 1000,
+            dialling,
+        };
+        let folder = Self { path: path.into(), config };
+        folder.replace_key()?;
+        folder.write(TOKEN, &hex::encode(Secret::random().0))?;
+        Book::create(&path.join(BOOK))?;
+        folder.write(CONFIG, toml::to_string(&folder.config)?.trim_end()).map(|()| folder)
+    }
+
+    pub fn open(path: &Path) -> anyhow::Result<Self> {
+        let file = path.join(CONFIG);
+        ensure!(
+            file.exists(),
+            "{} has no registrar; make one with `tallyfern registrar init`",
+            path.display()
+        );
+        let config: Config = read_toml(&file)?;
+        ensure!(port_of(&config.address).is_some(), "{}: `address` is HOST:PORT", file.display());
+        Ok(Self { path: path.into(), config })
+    }
+
+    /// The book holds no signature, so it stays as it is.
+    pub fn replace_key(&self) -> anyhow::Result<()> {
+        self.write(KEY, &hex::encode(Secret::random().0))
+    }
+
+    /// What the directory must list.
+    pub fn entry(&self) -> anyhow::Result<Registrar> {
+        let (seed, Config { address, dialling, .. }) = (self.seed()?, self.config.clone());
+        let (key, link_key) = (seed.identity_key().public(), seed.link_key().public());
+        Ok(Registrar { key, link_key, address, dialling })
+    }
+
+    pub fn book(&self) -> anyhow::Result<Book> {
+        let file = self.path.join(BOOK);
+        Book::open(&file, self.config.clone()).with_context(|| file.display().to_string())
+    }
+
+    pub(crate) fn config(&self) -> &Config {
+        &self.config
+    }
+
+    pub(crate) fn seed(&self) -> anyhow::Result<Secret> {
+        let bytes = hex::FromHex::from_hex(self.read(KEY)?).ok();
+        bytes.map(Secret).with_context(|| format!("{} is damaged", self.path.join(KEY).display()))
+    }
+
+    pub(crate) fn token(&self) -> anyhow::Result<String> {
+        let token = self.read(TOKEN)?;
+        ensure!(
+            token.len() >= 32,
+            "{} needs 32 characters or more",
+            self.path.join(TOKEN).display()
+        );
+        Ok(token)
+    }
+
+    fn read(&self, name: &str) -> anyhow::Result<String> {
+        let file = self.path.join(name);
+        let text =
+            fs::read_to_string(&file).with_context(|| format!("cannot read {}", file.display()));
+        Ok(text?.trim().into())
+    }
+
+    /// Only its owner can read it, and a crash leaves the old text or the new.
+    fn write(&self, name: &str, text: &str) -> anyhow::Result<()> {
+        let write = || {
+            let mut next = NamedTempFile::new_in(&self.path)?;
+            writeln!(next, "{text}")?;
+            next.as_file().sync_all()?;
+            next.persist(self.path.join(name))?;
+            sync_path(&self.path)
+        };
+        write().with_context(|| format!("cannot write {}", self.path.join(name).display()))
+    }
+}

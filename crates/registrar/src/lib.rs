@@ -1,0 +1,40 @@
+//! The registrar: the operator's register of numbers. See `docs/numbers.md`.
+//!
+//! The operator's systems write the [`Book`] over HTTP, and phones ask for numbers on a link of
+//! their own. No relay takes part, so none can change an answer or keep an old one.
+
+mod book;
+mod country;
+mod desk;
+mod folder;
+mod lookups;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use tallyfern_net::{Limits, Switchboard};
+
+pub use self::book::{Book, BookError, Entry, NewEntry};
+pub use self::country::dialling_of;
+pub use self::folder::Folder;
+
+/// Gives the address of the HTTP interface, and the work, which ends only if it fails.
+pub async fn start(
+    folder: &Folder,
+    http: SocketAddr,
+) -> anyhow::Result<(SocketAddr, impl Future<Output = anyhow::Result<()>> + use<>)> {
+    let (switchboard, calls) = Switchboard::new();
+    let (link_key, lookups) =
+        (Arc::new(folder.seed()?.link_key()), lookups::Lookups::open(folder)?);
+    let desk = Arc::new(desk::Desk::open(folder)?);
+    let listen = folder.config().listen();
+    switchboard.listen_for_phones(&listen, link_key, |_| Some(Limits::phones())).await?;
+    let (socket, bound) = tallyfern_net::bind(&http.to_string()).await?;
+    let work = async move {
+        tokio::select! {
+            () = tallyfern_admin::http::serve(socket, desk) => Ok(()),
+            ended = lookups.answer_all(&switchboard, calls) => ended,
+        }
+    };
+    Ok((bound, work))
+}

@@ -1,0 +1,193 @@
+//! Phone numbers and till numbers, as people type them.
+//!
+//! A phone carries no table of the world's numbering plans. The directory has its own country's.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use crate::text::numeral;
+
+const TILL_DIGITS: RangeInclusive<usize> = 5..=7;
+/// With the country's code, as in E.164.
+const PHONE_DIGITS: RangeInclusive<usize> = 8..=15;
+const FIRST_PHONE: u64 = 10_u64.pow(*TILL_DIGITS.end() as u32);
+const MAX_TEXT_BYTES: usize = 120;
+const SEPARATORS: &str = "-‐‑‒–—−.()";
+/// Of the Latin, Arabic, Persian, Devanagari, Bengali, Thai, Burmese, Khmer and full-width digits.
+const ZEROS: [char; 9] = ['0', '٠', '۰', '०', '০', '๐', '၀', '០', '０'];
+
+/// A phone's, with its country's code, or a till's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Number(u64);
+
+/// How people in one country write their mobile numbers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Dialling {
+    country_code: u16,
+    /// What stands before a number within the country, such as 0.
+    trunk_prefix: String,
+    /// The digits that can follow either.
+    lengths: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NumberError {
+    #[error(
+        "a number has only digits, spaces, dashes and a + at its start, and this one has {0:?}"
+    )]
+    Character(char),
+    #[error(
+        "a spreadsheet has rounded this number, and lost digits. Make the column text, and enter \
+         the numbers again"
+    )]
+    Rounded,
+    #[error(
+        "this is no whole number: a phone's has {lengths} digits after {prefix}, and a till's has 5 \
+         to 7. Another country's starts with +"
+    )]
+    Length { lengths: String, prefix: String },
+    #[error("this number can be read with or without its country's code: start it with +{0}")]
+    Ambiguous(u16),
+}
+
+impl Number {
+    /// Whether `text` is meant as a number, and not as an invoice. It may still be mistyped.
+    pub fn is_meant_by(text: &str) -> bool {
+        let count = |is_so: fn(char) -> bool| text.chars().filter(|&it| is_so(it)).count();
+        text.len() <= MAX_TEXT_BYTES
+            && count(char::is_numeric) > count(char::is_alphabetic)
+            && !text.to_ascii_lowercase().contains("tally")
+    }
+
+    pub fn digits(self) -> u64 {
+        self.0
+    }
+}
+
+impl fmt::Display for Number {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}{}", if self.0 < FIRST_PHONE { "" } else { "+" }, self.0)
+    }
+}
+
+fn ascii_digit(character: char) -> Option<char> {
+    let value = |zero: &char| u32::from(character).checked_sub((*zero).into());
+    ZEROS.iter().find_map(|zero| char::from_digit(value(zero)?, 10))
+}
+
+/// Whether it starts with a plus, and its digits.
+fn digits_of(text: &str) -> Result<(bool, String), NumberError> {
+    let text = numeral(text).to_ascii_lowercase();
+    // Spreadsheets keep a leading zero in these ways.
+    let text = text.trim_start_matches(['\'', '’', '=']).trim_matches('"');
+    if text.contains("e+") {
+        return Err(NumberError::Rounded);
+    }
+    let text = text.strip_prefix("tel:").unwrap_or(text);
+    let mut rest =
+        text.chars().filter(|&it| !it.is_whitespace() && !SEPARATORS.contains(it)).peekable();
+    let has_plus = rest.next_if(|it| ['+', '＋'].contains(it)).is_some();
+    let digits = rest.map(|it| ascii_digit(it).ok_or(NumberError::Character(it)));
+    Ok((has_plus, digits.collect::<Result<_, _>>()?))
+}
+
+impl Dialling {
+    pub fn new(country_code: u16, trunk_prefix: &str, lengths: Vec<u8>) -> Self {
+        Self { country_code, trunk_prefix: trunk_prefix.into(), lengths }
+    }
+
+    pub fn read(&self, text: &str) -> Result<Number, NumberError> {
+        let ((has_plus, digits), code) = (digits_of(text)?, self.country_code.to_string());
+        let abroad = digits.strip_prefix("00").map(|it| it.trim_start_matches('0'));
+        let phone = match has_plus.then_some(&*digits).or(abroad) {
+            Some(whole) => match whole.strip_prefix(&code) {
+                Some(rest) => self.national(rest).map(|it| format!("{code}{it}")),
+                None => Some(whole.to_owned()),
+            },
+            None => match (self.national(&digits), digits.strip_prefix(&code)) {
+                (Some(_), Some(rest)) if self.national(rest).is_some() => {
+                    return Err(NumberError::Ambiguous(self.country_code));
+                }
+                (None, _) if TILL_DIGITS.contains(&digits.len()) && !digits.starts_with('0') => {
+                    return digits.parse().map(Number).map_err(|_| self.wrong_length());
+                }
+                (own, rest) => own.or_else(|| self.national(rest?)).map(|it| format!("{code}{it}")),
+            },
+        };
+        let whole = phone.filter(|it| PHONE_DIGITS.contains(&it.len()) && !it.starts_with('0'));
+        whole.and_then(|it| it.parse().ok()).map(Number).ok_or_else(|| self.wrong_length())
+    }
+
+    /// What follows the country's code, if `digits` is a whole number with or without the trunk prefix.
+    fn national<'a>(&self, digits: &'a str) -> Option<&'a str> {
+        let fits = |it: &&str| {
+            self.lengths.iter().any(|&length| usize::from(length) == it.len())
+                && !(self.trunk_prefix == "0" && it.starts_with('0'))
+        };
+        digits.strip_prefix(&*self.trunk_prefix).filter(fits).or(Some(digits).filter(fits))
+    }
+
+    fn wrong_length(&self) -> NumberError {
+        let lengths = Vec::from_iter(self.lengths.iter().map(u8::to_string)).join(" or ");
+        let prefix = match &*self.trunk_prefix {
+            "" => format!("+{}", self.country_code),
+            trunk => format!("{trunk} or +{}", self.country_code),
+        };
+        NumberError::Length { lengths, prefix }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(text: &str) -> Result<String, NumberError> {
+        assert!(Number::is_meant_by(text), "{text}");
+        Dialling::new(254, "0", vec![9]).read(text).map(|it| it.to_string())
+    }
+
+    #[test]
+    fn a_number_is_the_same_however_it_is_typed() {
+        for text in [
+            "0712345678",
+            "712345678",
+            "254712345678",
+            "+254 712 345 678",
+            "(+254) 712-345–678",
+            "+254 (0)712 345678",
+            "2540712345678",
+            "00254712345678",
+            "000 254 712345678",
+            "07.12.34.56.78",
+            "\u{202a}+254\u{a0}712\u{a0}345678\u{202c}\r\n",
+            "tel:+254712345678",
+            "'0712345678",
+            "=\"0712345678\"",
+            "٠٧١٢٣٤٥٦٧٨",
+        ] {
+            assert_eq!(read(text).as_deref(), Ok("+254712345678"), "{text}");
+        }
+        assert_eq!(read("523 456").as_deref(), Ok("523456"));
+        assert_eq!(read("+256 772 123456").as_deref(), Ok("+256772123456"));
+    }
+
+    #[test]
+    fn a_doubtful_number_is_refused_and_never_guessed() {
+        let too_long = format!("+1{}", "9".repeat(30));
+        for text in
+            ["071234567", "07123456789", "1234", "052345", "+25471234567", "+1234", &too_long]
+        {
+            assert!(matches!(read(text), Err(NumberError::Length { .. })), "{text}");
+        }
+        assert_eq!(read("2.54712E+11"), Err(NumberError::Rounded));
+        assert_eq!(read("O712345678"), Err(NumberError::Character('o')));
+        assert_eq!(read("0712345678/9"), Err(NumberError::Character('/')));
+        assert_eq!(read("\u{202e}0712345678"), Err(NumberError::Character('\u{202e}')));
+        let indonesia = Dialling::new(62, "0", vec![9, 10, 11, 12]);
+        assert_eq!(indonesia.read("62812345678"), Err(NumberError::Ambiguous(62)));
+        assert!(!Number::is_meant_by("tally1234567890") && !Number::is_meant_by("Amina"));
+    }
+}
