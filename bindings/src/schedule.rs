@@ -81,7 +81,7 @@ impl Wallet {
             (true, false) => SyncReason::Waiting,
             (true, true) => SyncReason::Routine,
         };
-        let latest_ms = self.history(None, 1)?.first().map_or(0, |line| line.created_ms());
+        let latest_ms = self.history(None, 1, None)?.first().map_or(0, |line| line.created_ms());
         // A clock that was set back must neither keep every pause short, nor put the sync off.
         let pause_ms = reason.pause_ms(ended_ms.abs_diff(latest_ms), wallet.directory().block_ms);
         Ok(NextSync { delay_ms: pause_ms.saturating_sub(now_ms().abs_diff(ended_ms)), reason })

@@ -52,6 +52,13 @@ struct StatementLine {
     order: Option<String>,
     /// Text from a stranger, if the payment came in.
     memo: String,
+    /// This and the next two are for a firm's office, and an app has none.
+    #[uniffi(default = None)]
+    key: Option<String>,
+    #[uniffi(default = None)]
+    batch: Option<String>,
+    #[uniffi(default = None)]
+    name: Option<String>,
 }
 
 #[uniffi::export]

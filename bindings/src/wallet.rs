@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tallyfern_wallet::phone::{Error, Holdings, Keystore, Phone, Store, Words};
+use tallyfern_wallet::phone::{Error, Holdings, Keystore, Phone, StatusFilter, Store, Words};
 use tallyfern_wallet::{Life, Order, ReadOnly, Span, Wishes};
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::request::PaymentRequest;
@@ -218,16 +218,21 @@ impl Wallet {
     }
 
     /// Up to `limit` lines, newest first. For the next page, pass the last one's `number`.
-    #[uniffi::method(default(before = None, limit = 50))]
+    /// With a `status`, such as `refunded`, only the lines that have it.
+    #[uniffi::method(default(before = None, limit = 50, status = None))]
     pub fn history(
         &self,
         before: Option<u64>,
         limit: u32,
+        status: Option<String>,
     ) -> Result<Vec<HistoryLine>, WalletError> {
         if limit > MAX_PAGE {
             return Err(WalletError::BadInput(format!("a page has at most {MAX_PAGE} lines")));
         }
-        let lines = self.reader()?.history_on(&*self.keystore, before, limit)?;
+        let filter = status.map(|it| it.parse()).transpose().map_err(WalletError::bad_input)?;
+        let store = self.reader()?;
+        let read = |before, limit| store.history_on(&*self.keystore, before, limit);
+        let lines = StatusFilter::page(filter, (before, limit), read)?;
         Ok(lines.into_iter().map(HistoryLine::from).collect())
     }
 

@@ -25,6 +25,7 @@ def test_a_ticket_counts_once_and_only_an_unsaved_payment_is_cancelled(
     assert buyer.payment(2).status == PaymentStatus.CANCELLING
     sync_until(buyer, lambda: has_ticket(buyer, 1))
     sync_until(buyer, lambda: buyer.payment(2).status == PaymentStatus.CANCELLED)
+    assert len(buyer.history(status="cancelled")) == 1
     with pytest.raises(WalletError.BadInput, match="is saved"):
         buyer.cancel_payment(1)
 

@@ -4,6 +4,7 @@
 //! that was sorted anew pays nobody twice, even from a restored wallet that has lost its office.
 
 mod doubts;
+mod listing;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +19,7 @@ use tallyfern_wire::{Amount, codec};
 use utoipa::ToSchema;
 
 pub use self::doubts::allow;
+pub use self::listing::{Batches, Summary, list};
 use crate::office::Record;
 use crate::payments::{Names, Status, Terms};
 use crate::refusal::Code;
@@ -71,6 +73,9 @@ pub struct Wishes {
 
 #[derive(Serialize, Deserialize)]
 struct Kept {
+    /// 0.8.0 kept it only with each row's payment.
+    #[serde(default)]
+    key: Option<Key>,
     expiry: Expiry,
     rows: Vec<KeptRow>,
 }
@@ -258,7 +263,7 @@ fn check(
     };
     let rows = rows.iter().zip(first_ids(office, key, rows));
     let rows = rows.map(|(row, id)| (row.number, id.and_then(|id| keep(row, id))));
-    Ok(Kept { expiry, rows: Refusal::unless_any(rows)? })
+    Ok(Kept { key: Some(key.clone()), expiry, rows: Refusal::unless_any(rows)? })
 }
 
 pub(crate) fn check_size(rows: usize) -> Result<(), Refusal> {

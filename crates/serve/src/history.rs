@@ -1,7 +1,7 @@
 //! The wallet's history, in pages and by reference.
 
 use serde::Serialize;
-use tallyfern_wallet::phone::{self, HistoryLine, Selection, Store};
+use tallyfern_wallet::phone::{self, HistoryLine, Selection, StatusFilter, Store};
 use tallyfern_wire::Reference;
 use utoipa::ToSchema;
 
@@ -62,9 +62,19 @@ impl Transfer {
     }
 }
 
-pub fn page(office: &Office, store: &Store, selection: &Selection) -> Result<History, Refusal> {
-    let mut lines = store.select(selection)?;
-    store.show_withheld(lines.iter_mut().filter_map(HistoryLine::payment_mut))?;
+pub fn page(
+    office: &Office,
+    store: &Store,
+    selection: &Selection,
+    status: Option<StatusFilter>,
+) -> Result<History, Refusal> {
+    let lines =
+        StatusFilter::page(status, (selection.before, selection.limit), |before, limit| {
+            let mut lines = store.select(&Selection { before, limit, ..selection.clone() })?;
+            store
+                .show_withheld(lines.iter_mut().filter_map(HistoryLine::payment_mut))
+                .map(|()| lines)
+        })?;
     let is_full = lines.len() == selection.limit as usize;
     let next = lines.last().map(HistoryLine::number).filter(|_| is_full);
     let show = |line| match line {

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wallet::phone::{Payees, PaymentStatus, PaymentSummary, Phone, Store};
+use tallyfern_wallet::phone::{Payees, PaymentStatus, PaymentSummary, Phone, Statement, Store};
 use tallyfern_wallet::{AskedId, Expiry, Life, Lifetime, Order, PayError, Span};
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::{DhKey, Secret};
@@ -177,6 +177,10 @@ impl Names {
         Self { batch: Some(batch), name: Some(name), ..Self::default() }
     }
 
+    pub fn batch(self) -> Option<Key> {
+        self.batch
+    }
+
     pub fn is_of_row(&self) -> bool {
         self.batch.is_some()
     }
@@ -185,6 +189,17 @@ impl Names {
         let names = Voucher::get(office, id)?.map(|it| it.names).unwrap_or_default();
         Ok(Self { id: Some(id.to_string()), ..names })
     }
+}
+
+/// Gives each line the key, or the batch and the row's name, under which it was ordered.
+pub fn name_lines(office: &Office, statement: &mut Statement) -> Result<(), Refusal> {
+    for line in statement.lines.iter_mut().chain(&mut statement.unplaced) {
+        let Some(id) = line.id.as_ref().and_then(|it| it.parse().ok()) else { continue };
+        let Names { key, batch, name, .. } = Names::of_payment(office, id)?;
+        [line.key, line.batch] = [key, batch].map(|it| it.map(|key| key.to_string()));
+        line.name = name;
+    }
+    Ok(())
 }
 
 #[derive(Serialize, ToSchema)]

@@ -1,5 +1,6 @@
-//! `pay-batch`.
+//! `pay-batch` and `batches`.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::File;
 use std::io::{self, Read};
@@ -9,11 +10,12 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use encoding_rs::Encoding;
 use serde::Serialize;
-use tallyfern_serve::batches::{self, Batch, Wishes};
+use tallyfern_serve::batches::{self, Batch, Summary, Wishes};
 use tallyfern_serve::payments::Status;
 use tallyfern_serve::sheet::{self, DecimalMark, Stated};
 use tallyfern_serve::tokens::Token;
 use tallyfern_serve::{Key, Office, Refusal};
+use tallyfern_wallet::phone::Store;
 use tallyfern_wallet::phone::text::quoted;
 use tallyfern_wallet::{Life, Span};
 use tallyfern_wire::Amount;
@@ -119,6 +121,14 @@ pub enum BatchLine {
         new: u64,
         dry_run: bool,
     },
+    BatchSummary {
+        key: Key,
+        time: Option<String>,
+        rows: usize,
+        amount: Amount,
+        fee: Amount,
+        counts: BTreeMap<String, usize>,
+    },
 }
 
 impl BatchLine {
@@ -135,6 +145,13 @@ impl BatchLine {
                 f.write_str(line.trim_end())
             }
             Self::RowError { row, message } => write!(f, "Row {row:>4}  {}", harmless(message)),
+            Self::BatchSummary { key, time, amount, counts, .. } => {
+                let counts =
+                    Vec::from_iter(counts.iter().map(|(status, n)| format!("{n} {status}")));
+                let (time, amount) =
+                    (time.as_deref().unwrap_or_default(), shown(*amount, currency));
+                write!(f, "{time:<20}  {amount:>17}  {key}: {}", counts.join(", "))
+            }
             Self::Batch { key, rows, amount, fee, new, dry_run } => {
                 let [amount, fee] = [amount, fee].map(|it| shown(*it, currency));
                 let ([rows, new], verb) = (
@@ -186,6 +203,36 @@ pub async fn pay(mut online: Online<'_>, text: &str, options: &Options) -> anyho
     report(&after, new, false, printer);
     online.finish().await;
     judge(&after, sent)
+}
+
+pub fn list(store: &Store, key: Option<&Key>, printer: &Printer) -> anyhow::Result<()> {
+    ensure!(Office::exists(store), "this wallet has no office beside it, and so no batches");
+    let office = Office::open_to_read(store)?;
+    let show = |Summary { key, time, rows, amount, fee, counts }| {
+        let (time, amount, fee) =
+            (time.map(|it| super::history::time(it.unix_ms())), amount.0, fee.0);
+        printer.line(&Line::Batch(BatchLine::BatchSummary {
+            key,
+            time,
+            rows,
+            amount,
+            fee,
+            counts,
+        }));
+    };
+    if let Some(key) = key {
+        let batch = batches::get(&office, store, key)?;
+        list_rows(&batch, printer);
+        show(batch.into());
+        return Ok(());
+    }
+    let mut before = None;
+    loop {
+        let page = batches::list(&office, store, before)?;
+        page.batches.into_iter().for_each(show);
+        let Some(next) = page.next else { return Ok(()) };
+        before = Some(next);
+    }
 }
 
 pub fn list_rows(batch: &Batch, printer: &Printer) {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
-use tallyfern_wallet::phone::Address;
+use tallyfern_wallet::phone::{Address, StatusFilter};
 use tallyfern_wallet::{Heir, WakeToken};
 use tallyfern_wire::currency::TypedAmount;
 
@@ -128,6 +128,14 @@ pub enum Command {
     TimeToCollect(collecting::Options),
     /// Pay each row of a CSV file once. All rows and the total are checked first.
     PayBatch(batch::Options),
+    /// List the batches, newest first, with how many of their rows have each status.
+    #[command(
+        after_help = "Examples:\n  tallyfern wallet batches\n  tallyfern wallet batches 2027-w01"
+    )]
+    Batches {
+        /// Show each row of this batch.
+        key: Option<tallyfern_serve::Key>,
+    },
     /// Stay online, with an HTTP interface for your programs. The other commands then go through it.
     Serve(serving::Options),
     /// Add, list and remove the tokens of that interface.
@@ -192,6 +200,9 @@ pub enum Command {
         /// Only those with a lower `number` than this, which --json shows.
         #[arg(long, value_name = "NUMBER")]
         before: Option<u64>,
+        /// Only those that have this status now, such as saved or refunded.
+        #[arg(long)]
+        status: Option<StatusFilter>,
     },
     /// Show the opening and closing balance, each line and each day's totals.
     Statement(statement::Options),

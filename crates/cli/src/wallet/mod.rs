@@ -145,7 +145,10 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
         Command::Balance => {
             offline::balance(&open_store()?.wallet_on(&*keys::keystore()?)?, printer)
         }
-        Command::History { limit, before } => offline::history(&store()?, *before, *limit, printer),
+        &Command::History { limit, before, status } => {
+            offline::history(&store()?, (before, limit), status, printer)
+        }
+        Command::Batches { key } => batch::list(&store()?, key.as_ref(), printer),
         Command::Statement(options) => statement::print(&store()?, options, printer),
         Command::Backup { file } => statement::back_up(&store()?, file, printer),
         Command::Events { limit, ack } => offline::events(&store()?, *ack, *limit, printer),

@@ -4,7 +4,7 @@ use anyhow::{Context, ensure};
 use tallyfern_serve::{Office, follow};
 use tallyfern_wallet::Life;
 use tallyfern_wallet::Wallet;
-use tallyfern_wallet::phone::{KeptEvent, NewOrder, OrderState, Qr, Status, Store};
+use tallyfern_wallet::phone::{KeptEvent, NewOrder, OrderState, Qr, Status, StatusFilter, Store};
 use tallyfern_wire::Amount;
 use tallyfern_wire::invoice::{Invoice, InvoiceError};
 use tallyfern_wire::request::PaymentRequest;
@@ -105,16 +105,20 @@ pub fn balance(wallet: &Wallet, printer: &Printer) -> anyhow::Result<()> {
 
 pub fn history(
     store: &Store,
-    before: Option<u64>,
-    limit: u32,
+    page: (Option<u64>, u32),
+    status: Option<StatusFilter>,
     printer: &Printer,
 ) -> anyhow::Result<()> {
     // The history must stay readable whatever else is wrong, and the user has been warned.
-    let checked = keys::keystore().ok().and_then(|it| store.history_on(&*it, before, limit).ok());
-    let entries = checked.map_or_else(|| store.history(before, limit), Ok)?;
+    let entries = StatusFilter::page(status, page, |before, limit| {
+        let checked =
+            keys::keystore().ok().and_then(|it| store.history_on(&*it, before, limit).ok());
+        checked.map_or_else(|| store.history(before, limit), Ok)
+    })?;
     if !printer.is_json() {
         let heading = &heading(printer.currency());
-        printer.text(if entries.is_empty() { "Nothing has happened yet." } else { heading });
+        let none = status.map_or("Nothing has happened yet.", |_| "No line has that status.");
+        printer.text(if entries.is_empty() { none } else { heading });
     }
     entries.into_iter().rev().for_each(|entry| printer.line(&entry.into()));
     Ok(())

@@ -4,6 +4,8 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use clap::Args;
+use tallyfern_serve::Office;
+use tallyfern_serve::payments::name_lines;
 use tallyfern_wallet::phone::text::quoted;
 use tallyfern_wallet::phone::{Period, Statement, StatementLine, Store, Subtotal};
 use tallyfern_wire::currency::{Currency, shown};
@@ -36,7 +38,12 @@ pub struct Options {
 
 pub fn print(store: &Store, options: &Options, printer: &Printer) -> anyhow::Result<()> {
     let [from, to, zone] = [&options.from, &options.to, &options.zone].map(Option::as_deref);
-    let statement = store.statement(&Period::as_of(store.date_ms()?, from, to, zone)?)?;
+    let mut statement = store.statement(&Period::as_of(store.date_ms()?, from, to, zone)?)?;
+    if Office::exists(store) {
+        // The figures must stay readable whatever is wrong with the office.
+        let named = Office::open_to_read(store).and_then(|it| name_lines(&it, &mut statement));
+        named.unwrap_or_else(|it| printer.warn(format_args!("warning: keys are left out: {it}")));
+    }
     match options.csv {
         true => printer.text(statement.to_csv(printer.currency()).trim_end()),
         false => printer.line(&Line::Stall(StallLine::Statement(statement.into()))),
@@ -63,7 +70,12 @@ pub fn in_words(statement: &Statement, currency: Option<&Currency>) -> String {
             if it.is_revision { format!("{} (earlier)", it.status) } else { it.status.clone() };
         let fee = if it.fee == 0 { String::new() } else { money(it.fee) };
         let memo = if it.memo.is_empty() { String::new() } else { quoted(&it.memo) };
-        let rest = format!("{}  {memo}", it.reference.as_deref().unwrap_or_default());
+        let key = it.key.as_ref().or(it.batch.as_ref()).map(|key| format!("  {key}"));
+        let name =
+            it.name.as_ref().filter(|it| !it.is_empty()).map(|it| format!(" {}", quoted(it)));
+        let [reference, key, name] =
+            [it.reference.clone(), key, name].map(Option::unwrap_or_default);
+        let rest = format!("{reference}  {memo}{key}{name}");
         row([clock, &status, &money(it.amount), &fee, &money(it.balance), &rest])
     };
     let Statement { zone, total: total @ Subtotal { first_day, last_day, .. }, .. } = statement;

@@ -16,7 +16,7 @@ use utoipa_axum::routes;
 use super::extract::{BATCH_BODY_BYTES, Body, Keyed, Path, Patience, Query, Wait, read_body};
 use super::made;
 use super::numbers::look_up;
-use crate::batches::{self, Batch, Row, Wishes};
+use crate::batches::{self, Batch, Batches, Row, Wishes};
 use crate::desk::Desk;
 use crate::payments::{self, NewPayment, Payment, Status, Terms, lifetime};
 use crate::seat::SharedPhone;
@@ -29,6 +29,7 @@ pub fn routes() -> OpenApiRouter<Desk> {
     (OpenApiRouter::new().routes(routes!(quote)))
         .routes(routes!(put_payment, get_payment))
         .routes(routes!(put_batch, get_batch))
+        .routes(routes!(list_batches))
 }
 
 #[derive(Serialize, ToSchema)]
@@ -231,4 +232,28 @@ async fn get_batch(
 ) -> Result<Json<Batch>, Refusal> {
     token.needs_any(&[Read, Spend])?;
     batch(&desk, key, wait).await.map(Json)
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct BatchPage {
+    /// The last page's `next`.
+    before: Option<super::extract::Number>,
+}
+
+/// List the batches, twenty at a time
+///
+/// It needs `read`.
+#[utoipa::path(get, path = "/v1/batches", tag = "paying", params(BatchPage),
+    responses((status = 200, description = "One page.", body = Batches), Refusal))]
+async fn list_batches(
+    State(desk): State<Desk>,
+    Extension(token): Extension<Token>,
+    Query(BatchPage { before }): Query<BatchPage>,
+) -> Result<Json<Batches>, Refusal> {
+    token.needs_any(&[Read])?;
+    desk.read(move |office, store| batches::list(office, store, before.map(|it| it.0)))
+        .await
+        .map(Json)
 }

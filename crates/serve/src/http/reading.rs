@@ -185,6 +185,9 @@ struct HistoryPage {
     to: Option<String>,
     /// Only payments, and only those that came in or went out.
     payments: Option<Direction>,
+    /// Only lines that have this status now.
+    #[param(example = "refunded")]
+    status: Option<String>,
 }
 
 /// List payments, deposits, withdrawals and closes
@@ -207,7 +210,8 @@ async fn get_history(
         created_ms: unix_ms(page.from, 0)?..unix_ms(page.to, u64::MAX)?,
         is_incoming: page.payments.map(|it| it == Direction::In),
     };
-    desk.read(move |office, store| history::page(office, store, &selection)).await.map(Json)
+    let status = page.status.map(|it| it.parse()).transpose().map_err(Refusal::invalid)?;
+    desk.read(move |office, store| history::page(office, store, &selection, status)).await.map(Json)
 }
 
 /// Look a payment up by its reference or its hash

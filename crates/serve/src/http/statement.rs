@@ -53,10 +53,11 @@ async fn get_statement(
 ) -> Result<Response, Refusal> {
     token.needs_any(&[Read])?;
     let outline = desk.outline();
-    let answer = desk.read(move |_, store| {
+    let answer = desk.read(move |office, store| {
         let period =
             Period::as_of(store.date_ms()?, from.as_deref(), to.as_deref(), zone.as_deref());
-        let statement = store.statement(&period.map_err(Refusal::invalid)?)?;
+        let mut statement = store.statement(&period.map_err(Refusal::invalid)?)?;
+        crate::payments::name_lines(office, &mut statement)?;
         if csv {
             let kind = [(header::CONTENT_TYPE, "text/csv; charset=utf-8")];
             return Ok((kind, statement.to_csv(outline.currency())).into_response());

@@ -57,3 +57,38 @@ pub fn a_backup_alone_has_the_history(market: Market) {
     shell.feed(restore, &shell.ok("wallet words -w alice2")).unwrap_err();
     assert_eq!(shell.payments("alice3")[..3], shell.payments("alice")[..3]);
 }
+
+#[test]
+fn a_firm_finds_its_keys_in_its_statement_lists_its_batches_and_filters_its_history() {
+    let (market, json) =
+        (Market::open(), |text| serde_json::from_str::<serde_json::Value>(text).unwrap());
+    let bob = market.invoice("bob");
+    for week in ["w1", "w2"] {
+        let file = format!("name,invoice,amount (KES)\nBob,{bob},12.50\n");
+        market
+            .feed(&format!("wallet pay-batch -w alice - --batch {week} --wait 90"), &file)
+            .unwrap();
+    }
+    let secret = crate::business::rig::token(&market, "alice", "all --may read,spend --no-limit");
+    let daemon = crate::business::rig::Daemon::start(&market, "alice");
+    let firm = daemon.client(&secret);
+    let sale = serde_json::json!({"to": market.invoice("carol"), "amount": "7"});
+    firm.expect(201, "PUT /v1/payments/k1?wait=60", &sale);
+    market.sync_until("carol", |it| it["spendable"] == 1_000_007);
+    let delivered = firm.get_until("/v1/history?status=delivered", |it| it["lines"] != json("[]"));
+    assert_eq!(delivered["lines"][0]["key"], "k1");
+    assert_eq!(market.json("wallet history -w alice --status saved").len(), 2);
+    market.fails("wallet history -w alice --status paid", 2, "a status is one of");
+
+    let listed = firm.list("/v1/batches", "batches");
+    assert_eq!(
+        [&listed[0]["key"], &listed[1]["counts"]],
+        [&json(r#""w2""#), &json(r#"{"saved":1}"#)]
+    );
+    assert_eq!(market.json("wallet batches -w alice")[1]["key"], "w1");
+    assert_eq!(market.json("wallet batches -w alice w1")[0]["name"], "Bob");
+
+    let sheet = market.ok("wallet statement -w alice --from 2025-01-01 --csv").replace('"', "");
+    assert!(sheet.contains(",,w2,Bob") && sheet.contains(",k1,,"), "{sheet}");
+    assert_eq!(firm.list("/v1/statement?from=2025-01-01", "lines").pop().unwrap()["key"], "k1");
+}

@@ -61,6 +61,11 @@ pub struct StatementLine {
     pub party: Option<String>,
     pub order: Option<String>,
     pub memo: String,
+    /// A firm's own key for it. Only its office has this and the next two.
+    pub key: Option<String>,
+    pub batch: Option<String>,
+    /// Of its row in that batch.
+    pub name: Option<String>,
 }
 
 impl StatementLine {

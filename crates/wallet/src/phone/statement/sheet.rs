@@ -26,13 +26,13 @@ impl Statement {
             )
         };
         let mut sheet = csv::Writer::from_writer(Vec::from(BYTE_ORDER_MARK));
-        let mut write = |names: [&str; 3], amounts: [String; 6], texts: [String; 6]| {
+        let mut write = |names: [&str; 3], amounts: [String; 6], texts: [String; 9]| {
             let cells = names.into_iter().chain(amounts.iter().chain(&texts).map(String::as_str));
             sheet.write_record(cells).expect("memory takes any row");
         };
         let unit = currency.map(|it| format!(" ({})", it.code())).unwrap_or_default();
         let amounts = ["amount", "fee", "balance", "day_in", "day_out", "day_fees"];
-        let texts = ["id", "reference", "sold", "party", "order", "memo"];
+        let texts = ["id", "reference", "sold", "party", "order", "memo", "key", "batch", "name"];
         write(
             ["time", "kind", "status"],
             amounts.map(|it| format!("{it}{unit}")),
@@ -53,10 +53,12 @@ impl Statement {
                 let amounts = [Some(amount), Some(fee), Some(balance), None, None, None];
                 let [id, party, order, memo] =
                     [&id, &party, &order, &line.memo].map(|it| text_cell(it));
+                let [key, batch, name] = [&line.key, &line.batch, &line.name]
+                    .map(|it| text_cell(it.as_deref().unwrap_or_default()));
                 row(
                     [&line.time, kind, &line.status],
                     amounts,
-                    [id, reference, sold, party, order, memo],
+                    [id, reference, sold, party, order, memo, key, batch, name],
                 );
             }
             let &Subtotal { money_in, money_out, fees, closing, .. } = day;
@@ -65,7 +67,7 @@ impl Statement {
         }
         row([&self.total.last_day, "closing", ""], only(self.total.closing), Default::default());
         if let Some(warning) = self.warning() {
-            let mut texts: [String; 6] = Default::default();
+            let mut texts: [String; 9] = Default::default();
             texts[5] = warning;
             row([&self.total.last_day, "warning", ""], [None; 6], texts);
         }
