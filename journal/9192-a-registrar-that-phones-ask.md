@@ -22,3 +22,6 @@ Holding the payment until a look-up succeeds was the other way. It would put the
 
 **libphonenumber stays off the phone.** The registrar takes a country's code, trunk prefix and lengths from it, and the directory carries those few bytes. A test reads every country's example against it.
 It does not judge which ranges exist, as its tables lag behind new ones, and the operator has checked the number already.
+
+**Measured,** once, with a debug build on a busy machine. The book was filled with 40 million rows by SQL, and had 11.5 GB. It answered a payroll of 8,000 random numbers with 0.8 s of CPU, and its process never had over 44 MB.
+Registering 40 million through HTTP was not run. Of 62 ways to save a payroll with numbers, none was misread.

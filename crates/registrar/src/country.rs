@@ -24,7 +24,7 @@ mod tests {
 
     use super::*;
 
-    /// Niue's numbers, with their code, are as short as a till's.
+    /// Tokelau's numbers, with their code, are as short as a till's.
     #[test]
     fn each_countrys_example_is_read_as_libphonenumber_writes_it_or_is_refused() {
         let mut refused = Vec::new();
@@ -44,6 +44,6 @@ mod tests {
         }
         refused.sort_unstable();
         refused.dedup();
-        assert_eq!(refused, [""; 0]);
+        assert_eq!(refused, ["TK"]);
     }
 }

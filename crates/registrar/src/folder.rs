@@ -3,7 +3,7 @@
 use std::fs::{self, DirBuilder};
 use std::io::Write;
 use std::net::SocketAddr;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -84,6 +84,8 @@ impl Folder {
         let folder = Self { path: path.into(), config };
         folder.replace_key()?;
         folder.write(TOKEN, &hex::encode(Secret::random().0))?;
+        // The folder may have been there, open to all, and SQLite's own files take this one's mode.
+        fs::File::options().append(true).create(true).mode(0o600).open(path.join(BOOK))?;
         Book::create(&path.join(BOOK))?;
         folder.write(CONFIG, toml::to_string(&folder.config)?.trim_end()).map(|()| folder)
     }

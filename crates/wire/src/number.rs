@@ -108,7 +108,7 @@ impl Dialling {
                 None => Some(whole.to_owned()),
             },
             None => match (self.national(&digits), digits.strip_prefix(&code)) {
-                (Some(_), Some(rest)) if self.national(rest).is_some() => {
+                (Some(own), Some(rest)) if self.national(rest).is_some_and(|it| it != own) => {
                     return Err(NumberError::Ambiguous(self.country_code));
                 }
                 (None, _) if TILL_DIGITS.contains(&digits.len()) && !digits.starts_with('0') => {

@@ -9,9 +9,7 @@ use tallyfern_wire::number::Number;
 use tallyfern_wire::registrar::{Listed, Listing};
 
 use crate::parts::stored::Stored;
-
-/// They are written with the account. As many removed ones are remembered.
-pub const MAX_CONTACTS: usize = 200;
+use crate::records::lookup::MAX_CONTACTS;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contact {

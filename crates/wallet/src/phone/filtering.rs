@@ -58,11 +58,13 @@ fn status_of(line: &HistoryLine) -> String {
 mod tests {
     use super::*;
     use crate::phone::tests::{Rig, turn};
-    use crate::{Payment, Turn};
+    use crate::{Direction, IncomingStage, Payment, Turn};
 
     #[test]
     fn a_rare_status_is_found_page_by_page_in_a_long_history() {
-        let (mut rig, kinds) = (Rig::new(), turn(1..3, &[1]).payments);
+        let (mut rig, mut kinds) = (Rig::new(), turn(1..3, &[]).payments);
+        let Direction::Incoming(got) = &mut kinds[0].direction else { unreachable!() };
+        got.stage = IncomingStage::Lapsed;
         let line = |number| Payment { number, ..kinds[usize::from(number % 1100 == 7)].clone() };
         let turn = Turn { payments: (0..2500).map(line).collect(), ..Turn::default() };
         rig.phone.store.write(&turn, &Default::default(), 1).unwrap();

@@ -3,7 +3,8 @@
 use tallyfern_wire::name::Name;
 use tallyfern_wire::number::{Number, NumberError};
 
-use crate::parts::contacts::MAX_CONTACTS;
+/// They are written with the account. As many removed ones are remembered.
+pub const MAX_CONTACTS: usize = 200;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LookupError {

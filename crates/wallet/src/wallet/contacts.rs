@@ -3,8 +3,8 @@
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::number::Number;
 
-use crate::parts::contacts::{Contact, MAX_CONTACTS};
-use crate::records::lookup::LookupError;
+use crate::parts::contacts::Contact;
+use crate::records::lookup::{LookupError, MAX_CONTACTS};
 use crate::wallet::Wallet;
 
 /// A newer look-up that changes nothing else is worth a page of the diary after this long.

@@ -125,7 +125,7 @@ fn a_memo_stays_text_in_a_spreadsheet_and_amounts_name_their_unit() {
     assert_eq!(&reader.headers().unwrap()[3], "amount (KES)");
     let rows = Vec::from_iter(reader.records().map(Result::unwrap).filter(|it| &it[1] == "line"));
     assert_eq!((rows.len(), &rows[0][3], sheet.lines().count()), (4, "0.05", 8));
-    assert!(rows.iter().all(|row| row[row.len() - 1].starts_with('"')) && !sheet.contains(";="));
+    assert!(rows.iter().all(|row| row[14].starts_with('"')) && !sheet.contains(";="));
 }
 
 #[test]
