@@ -14,7 +14,7 @@ use rustix::process::geteuid;
 
 use crate::installing::files_in;
 use crate::releases::{checksums, renew_marks};
-use crate::rig::{Hosts, MARKS, Shell, eventually};
+use crate::rig::{Hosts, MARKS, Shell, eventually, take_turn};
 
 const TESTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests");
 
@@ -48,15 +48,7 @@ impl Machines {
 
     fn of_fixture(name: &str) -> Self {
         let names = [1, 2, 3].map(|it| format!("127.0.62.{it}"));
-        // The fixture's addresses are signed, so runs on one machine take turns.
-        let turn = loop {
-            match TcpListener::bind((&*names[0], 16_999)) {
-                Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {
-                    std::thread::sleep(std::time::Duration::from_millis(200));
-                }
-                bound => break bound.unwrap(),
-            }
-        };
+        let turn = take_turn(&names[0]);
         let machines = Self::new(names, Some(turn));
         let (shell, archive) =
             (&machines.shell, format!("{TESTS}/releases/deployed/{name}.tar.xz"));

@@ -246,6 +246,18 @@ pub fn eventually<T>(mut attempt: impl FnMut() -> Result<T, String>) -> T {
     }
 }
 
+/// A fixture's addresses are signed, so its tests on one machine take turns, however long each takes.
+pub fn take_turn(host: &str) -> std::net::TcpListener {
+    loop {
+        match std::net::TcpListener::bind((host, 16_999)) {
+            Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {
+                std::thread::sleep(Duration::from_millis(200));
+            }
+            bound => return bound.unwrap(),
+        }
+    }
+}
+
 pub fn wait_for_page(link: &str, words: &[&str]) -> String {
     let client: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
     eventually(|| {

@@ -9,7 +9,7 @@ use tallyfern_wire::channel::ChannelKind;
 use super::{assert_wallets_show_the_same, extract, renew_marks};
 use crate::business::rig::Daemon;
 use crate::month::{assert_nothing_is_lost_or_won, total};
-use crate::rig::{MARKS, Shell, eventually};
+use crate::rig::{MARKS, Shell, eventually, take_turn};
 
 /// Every file is as the release left it, addresses too. Its nodes are stopped when it is dropped.
 struct Market {
@@ -24,8 +24,7 @@ impl Market {
         let shell = extract(&folder.join(format!("{name}.tar.xz")));
         renew_marks(&shell.path(MARKS));
         let hosts = shell.read("hosts.txt");
-        let place = (hosts.lines().next().unwrap(), 16_999);
-        let _turn = eventually(|| TcpListener::bind(place).map_err(|it| it.to_string()));
+        let _turn = take_turn(hosts.lines().next().unwrap());
         Self { shell, _turn }
     }
 }
