@@ -22,6 +22,10 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
+/// Servers free on one thread much of what another has allocated, which glibc does slowly (journal 9001).
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Payments between phones that are rarely online at the same time.
 #[derive(Parser)]
 #[command(version)]
