@@ -45,7 +45,7 @@ from verdict import Verdict
 CHAINS = ["chain-replicas", "old-chain"]
 WAVES = [
     ["day", "cutoff", "probes", "leaving", "undone-leave", "lost-phone", *CHAINS, *TRIALS],
-    ["wallets", "operator", "rotation", "business", "market", "slow", "breach"],
+    ["wallets", "operator", "rotation", "business", "market", "slow", "breach", "deposed"],
     list(ORDEALS),
     ["leader-chain", "leader-peer", "leader-towers", "letters", "reveals", "thief", "requests"],
     ["stalls", "busy", "poor-relay", "old-channels", "tower-disks", "first-start", "void-splice"],

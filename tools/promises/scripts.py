@@ -579,6 +579,36 @@ def failovers(seed: int) -> list[Line]:
     return s.end(152)
 
 
+def deposed(seed: int) -> list[Line]:
+    """Leaders talk on while their commits are held back, and then die with them or are deposed.
+
+    Most wakes end in mid-claim or just after it, so a phone acts on what such a leader said last.
+    """
+    s, length = Script("deposed", seed, phones=1500, relays=3, links="frames"), 60
+    rng = s.rng
+    for phone in range(1500):
+        t = rng.uniform(0, length - 8)
+        s.stay(t, rng.choice([rng.uniform(0.3, 2), rng.uniform(1, 4), 33]), phone, silent=True)
+        others = [it for it in rng.sample(range(1500), 16) if it != phone]
+        for payer in others[: rng.choice([1, 1, 4])]:
+            s.pay(-0.001, payer, phone, rng.randint(1, 5000))
+        for payee in others[: rng.choice([0, 1, 2, 12])]:
+            s.pay(max(t - 1, 0), phone, payee, rng.randint(1, 5000))
+    for relay in (f"relay-{n}" for n in range(3)):
+        mates = [f"{relay}.{n}" for n in range(3)]
+        for mate in mates:
+            s.at(1, "snapshot", node=mate)
+        for start in range(3, length - 12, 12):
+            t, dies = start + rng.uniform(0, 3), rng.random() < 0.6
+            end, ms = t + rng.uniform(0.6, 1.5), rng.choice([100, 200, 350]) if dies else 3000
+            if dies:
+                s.down(end, 2, f"{relay}.leader", rng.choice(["kept", "old", "empty"]))
+            for one, other in itertools.permutations(mates, 2):
+                s.at(t, "delay", to=other, ms=ms, **{"from": one})
+                s.at(end + 0.05, "delay", to=other, ms=0, **{"from": one})
+    return s.end(length)
+
+
 def outage(seed: int) -> list[Line]:
     """A whole relay is dead from mid-traffic until past the expiries.
 
@@ -607,6 +637,7 @@ SCRIPTS: dict[str, Callable[[int], list[Line]]] = {
     "outage": outage,
     "paired-fleet": paired_fleet,
     "failovers": failovers,
+    "deposed": deposed,
     "reveals": reveals,
     "letters": letters,
     "thief": thief,
