@@ -18,6 +18,8 @@ pub struct Greeting {
     pub edition: Option<Edition>,
     /// The tower may lack what its group took before this height. `Height::MAX` for a new store.
     pub records_since: Height,
+    /// Of all this relay's grants that the tower has not refused.
+    pub grants: GrantSum,
 }
 
 /// A relay's word that `uploader` may store records for channel `tag`.
@@ -79,7 +81,7 @@ pub enum ToTower {
     /// From a relay, to be shown to it on each new link (R24). It has no answer.
     Keep(Edition),
     Diary(Box<DiaryRequest>),
-    /// From a relay, wrapped.
+    /// From a relay.
     Grant(Grant),
 }
 
@@ -93,10 +95,27 @@ pub struct Grant {
     pub is_renewal: bool,
 }
 
-/// Answers a grant for records that is no renewal, if the tower keeps the room. It comes wrapped, in
-/// a frame with no [`FromTower`], and is too short to be taken for one.
+/// A relay and a tower that have added up the same grants, in any order, have the same sum. So a
+/// new link shows whether the tower has missed or lost any.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GrantSum([u8; 8]);
+
+impl GrantSum {
+    pub fn add(&mut self, Grant { tag, diary, .. }: &Grant) {
+        let hash = digest("grant", &[&tag.0, &[diary.is_some().into()]]);
+        let term = u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer"));
+        self.0 = u64::from_le_bytes(self.0).wrapping_add(term).to_le_bytes();
+    }
+}
+
+/// It comes wrapped, in a frame with no [`FromTower`], and is too short to be taken for one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Granted(pub Tag);
+pub enum GrantAnswer {
+    /// Only for a grant for records that is no renewal.
+    Kept(Tag),
+    /// The tower has no room for some grant just now.
+    Refused,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FromTower {

@@ -211,11 +211,16 @@ handler! {
 }
 
 handler! {
+    grant_room: GrantRoomHandler;
+    changes channels, towers;
+}
+
+handler! {
     carry_to_towers: CarryToTowersHandler;
-    changes channels, gauges, rollback, sessions, towers;
-    lends closes, liquidity, loans, mail, payments, peers, receipts;
+    changes gauges, rollback, sessions, towers;
+    lends channels, closes, liquidity, loans, mail, payments, peers, receipts;
     reads chain, forwardings, members, notes, recent, releases;
-    calls take_reveal;
+    calls grant_room, take_reveal;
 }
 
 handler! {
@@ -253,7 +258,8 @@ handler! {
     changes channels, loans, payments, peers, sessions, utxos;
     lends closes, gauges, mail, pace, receipts, towers;
     reads chain, forwardings, members, notes, recent, releases, rollback;
-    calls close_channel, count_losses, decide_payment, end_session, enter_phase, forget_channel, wish_on_trunk;
+    calls close_channel, count_losses, decide_payment, end_session, enter_phase, forget_channel, grant_room,
+        wish_on_trunk;
 }
 
 handler! {
@@ -312,7 +318,7 @@ handler! {
 
 handler! {
     check_witnesses: CheckWitnessesHandler;
-    changes peers, rollback;
+    changes peers, rollback, towers;
     lends channels, closes, gauges, loans, mail, pace, payments, receipts, sessions, utxos;
     reads chain, forwardings, members, notes, recent, releases, servers;
     calls halt_if_old, settle_abandoned;
@@ -408,6 +414,7 @@ impl Parts {
     back_notes!(pub);
     invite_splice!(pub);
     greet_phone!(pub);
+    grant_room!(pub);
     carry_to_towers!(pub);
     admit_hello!(pub);
     forget_channel!(pub);

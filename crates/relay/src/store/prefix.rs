@@ -19,6 +19,7 @@ pub enum Prefix {
     RefundedLetters = b'B',
     GroupsKeptBy = b'C',
     GroupLosses = b'^',
+    GrantAccounts = b'_',
     Doubts = b'D',
     Editions = b'E',
     ToldRefunds = b'G',

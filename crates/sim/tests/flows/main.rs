@@ -16,6 +16,7 @@ mod departures;
 mod diaries;
 mod disasters;
 mod expiries;
+mod grants;
 mod handovers;
 mod histories;
 mod interrupted;

@@ -69,6 +69,14 @@ impl<S: Store> Archive<S> {
         Ok(self.staged.get(&keys::diary(key))?.map(|row| codec::decode(&row)).transpose()?)
     }
 
+    /// For comparing with a mate.
+    pub fn listed_contents(&self, key: &DiaryName) -> Result<Option<Contents>> {
+        match self.recent_diaries.peek(key) {
+            Some(contents) => Ok(Some(contents.clone())),
+            None => Ok(self.diary(key)?.map(|it| it.contents)),
+        }
+    }
+
     pub fn diaries_after(
         &self,
         key: Option<DiaryName>,
@@ -202,6 +210,7 @@ impl<S: Store> Archive<S> {
         old.inspect(|old| *used.entry(old.ticket.relay).or_default() -= old.bytes);
         *used.entry(new.ticket.relay).or_default() += new.bytes;
         self.grown_diaries.push(*key);
+        self.recent_diaries.insert(*key, new.contents.clone());
     }
 
     /// A page that frees more than it takes always has room, so a full diary can shrink.

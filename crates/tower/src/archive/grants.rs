@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::diary::DiaryName;
-use tallyfern_wire::tower::Grant;
+use tallyfern_wire::tower::{Grant, GrantSum};
 use tallyfern_wire::{RelayId, Tag, codec};
 
 use super::room::{Cargo, Resize};
@@ -19,6 +19,15 @@ pub(super) enum Holder {
     /// With its stamp key.
     Shelf(Tag, VerifyKey),
     Diary(DiaryName),
+}
+
+/// What has become of a grant.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Granted {
+    Kept,
+    /// Its channel is closed, or has one for another diary.
+    Needless,
+    NoRoom,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -41,28 +50,47 @@ impl<S: Store> Archive<S> {
         Ok(self.holding(&keys::diary_grant(diary, relay))?.is_some())
     }
 
-    /// Tells whether the tower now keeps that room.
-    pub fn keep_grant(&mut self, relay: RelayId, grant: Grant) -> Result<bool> {
+    pub fn grant_sum(&self, relay: RelayId) -> Result<GrantSum> {
+        let row = self.staged.get(&keys::grant_sum(relay))?;
+        Ok(row.map(|row| codec::decode(&row)).transpose()?.unwrap_or_default())
+    }
+
+    /// The sum is written in the grant's batch, so no crash can keep one without the other.
+    pub fn take_grant(&mut self, relay: RelayId, grant: Grant) -> Result<Granted> {
+        let granted = self.keep_grant(relay, grant)?;
+        if granted != Granted::NoRoom && self.disk != DiskState::Failed {
+            let mut sum = self.grant_sum(relay)?;
+            sum.add(&grant);
+            self.staged.put(keys::grant_sum(relay), codec::encode(&sum));
+        }
+        Ok(granted)
+    }
+
+    fn keep_grant(&mut self, relay: RelayId, grant: Grant) -> Result<Granted> {
         let Grant { tag, diary, is_renewal } = grant;
         let account = (relay, if diary.is_some() { Cargo::Pages } else { Cargo::Records });
         let of_channel = keys::grant(&tag, account);
         if let Some(row) = self.staged.get(&of_channel)? {
             // A phone can name any number of diaries.
-            return Ok(diary.is_none_or(|name| row == name.0));
+            let is_same = diary.is_none_or(|name| row == name.0);
+            return Ok(if is_same { Granted::Kept } else { Granted::Needless });
+        }
+        if self.spent(&tag)?.is_some() {
+            return Ok(Granted::Needless);
         }
         let key = diary.map_or(of_channel.clone(), |name| keys::diary_grant(&name, relay));
         let (earlier, most) = (self.holding(&key)?, self.most_grants());
         let most = if is_renewal { most } else { most - most / RENEWALS_PART };
         let has_room = earlier.is_some() || self.allotment(account).grants < most;
-        if !has_room || self.disk != DiskState::Sound || self.spent(&tag)?.is_some() {
-            return Ok(false);
+        if !has_room || self.disk != DiskState::Sound {
+            return Ok(Granted::NoRoom);
         }
         let mut holding = earlier.unwrap_or_default();
         holding.channels += 1;
         self.staged.put(key, codec::encode(&holding));
         diary.inspect(|name| self.staged.put(of_channel, name.0.into()));
         self.edit_allotment(account, |it| it.grants += u64::from(earlier.is_none()));
-        Ok(true)
+        Ok(Granted::Kept)
     }
 
     pub(super) fn draw_on_grant(&mut self, holder: Holder, resize: Resize) -> Result<bool> {

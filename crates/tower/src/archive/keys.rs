@@ -51,6 +51,8 @@ const ALLOTMENT: u8 = b'A';
 const GRANT: u8 = b'Y';
 /// A diary's key, relay → `Holding`.
 const DIARY_GRANT: u8 = b'Z';
+/// Relay → `GrantSum`.
+const GRANT_SUM: u8 = b'Q';
 /// Tag → `Spent`, for ever.
 const SPENT: u8 = b'X';
 /// Height, tag → the commitment, if it is one, until the channel is buried.
@@ -237,6 +239,10 @@ pub(super) fn diary_grant(key: &DiaryName, relay: RelayId) -> Vec<u8> {
     [&[DIARY_GRANT][..], &key.0, &relay.0.to_be_bytes()].concat()
 }
 
+pub(super) fn grant_sum(relay: RelayId) -> Vec<u8> {
+    [&[GRANT_SUM][..], &relay.0.to_be_bytes()].concat()
+}
+
 pub(super) fn spent(tag: &Tag) -> Vec<u8> {
     [&[SPENT][..], &tag.0].concat()
 }
@@ -282,6 +288,7 @@ pub(crate) fn is_key(key: &[u8]) -> bool {
             allotment((RelayId(0), Cargo::Records)),
             grant(&tag, (RelayId(0), Cargo::Records)),
             diary_grant(&name, RelayId(0)),
+            grant_sum(RelayId(0)),
             spent(&tag),
             closing(0, &tag),
             overflow(0),

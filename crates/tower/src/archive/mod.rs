@@ -26,6 +26,7 @@ pub use damaged::Salvaged;
 pub(crate) use damaged::{Damaged, Taker};
 pub use diaries::Contents;
 pub(crate) use diaries::{Carrier, Origin};
+pub(crate) use grants::Granted;
 use growth::Growth;
 use keyless::Keyless;
 pub(crate) use keyless::{Funding, Line};
@@ -51,6 +52,9 @@ const TOTALS: Format = Format::new(&[(3, Layout::Of062), (4, Layout::Of080), (5,
 const ADDED_SINCE_VERSION_1: [u8; 1] = [0];
 /// Twice a tower's share of two million phones.
 pub(crate) const CACHED_CHANNELS: usize = 200_000;
+
+/// Several seconds' worth at the peak.
+const RECENT_DIARIES: usize = 8192;
 
 /// In bytes of disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -157,6 +161,8 @@ pub(crate) struct Archive<S> {
     relays: u64,
     allotments: Allotments,
     shelves: Cache<ShelfName, Shelf>,
+    /// What the diaries that have lately grown have. Mates compare just those, each in turn.
+    recent_diaries: Cache<DiaryName, Contents>,
     spent: Cache<Tag, Option<Spent>>,
     pub keyless: Keyless,
     /// The mark at which every key that a mate has been promised is on disk, and the seal.
@@ -196,6 +202,7 @@ impl<S: Store> Archive<S> {
             relays: 1,
             allotments: Allotments::new(),
             shelves: Cache::new(CACHED_CHANNELS),
+            recent_diaries: Cache::new(RECENT_DIARIES),
             spent: Cache::new(CACHED_CHANNELS),
             keyless: Keyless::default(),
             keys_mark: 0,

@@ -46,7 +46,7 @@ impl DiarySupplier {
         let mut listed = Vec::new();
         for key in self.queue.drain(..self.queue.len().min(MAX_SHELVES / 2)) {
             self.grown.remove(&key);
-            listed.extend(archive.diary(&key)?.map(|it| (key, it.contents)));
+            listed.extend(archive.listed_contents(&key)?.map(|it| (key, it)));
         }
         if let Some(last) = self.sweep {
             for entry in archive.diaries_after(last).take(MAX_SHELVES - listed.len()) {
@@ -149,5 +149,5 @@ impl DiaryWants {
 }
 
 fn own_contents<S: Store>(archive: &Archive<S>, key: &DiaryName) -> Result<Contents> {
-    Ok(archive.diary(key)?.map(|it| it.contents).unwrap_or_default())
+    Ok(archive.listed_contents(key)?.unwrap_or_default())
 }

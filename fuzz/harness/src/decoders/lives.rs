@@ -101,6 +101,9 @@ mod tests {
         let rows = stages.iter().flat_map(tables).filter(|it| matches!(it.0, Who::Relay(_)));
         let filled: BTreeSet<_> = rows.map(|(_, table)| char::from(table)).collect();
         // All but `k`, the one number that a leader writes once it has too many records for memory.
-        assert_eq!(String::from_iter(filled), "#%012456789:;<=>?@CEHKLMNOSUVXY[abcdefghilmnoprw{|");
+        assert_eq!(
+            String::from_iter(filled),
+            "#%012456789:;<=>?@CEHKLMNOSUVXY[_abcdefghilmnoprw{|"
+        );
     }
 }

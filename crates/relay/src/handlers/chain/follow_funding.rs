@@ -164,6 +164,7 @@ impl FollowFundingHandler<'_> {
         self.loans.recount(party, self.channels, self.recent);
         match party {
             Party::Phone { id, .. } => {
+                self.grant_room().on_opened(tag, replaces);
                 self.close_channel().close_earlier_channels(id);
                 self.sessions.touch_phone(&id);
             }

@@ -30,6 +30,7 @@ impl EnrolChannelHandler<'_> {
             first_room,
             has_had_grant,
             is_free_deposit,
+            grant_rounds: [None; 2],
         };
         let tag = self.channels.add(record);
         if let Some(old) = replaces {

@@ -3,6 +3,7 @@
 mod carry_to_towers;
 mod claim_letters;
 mod forward_moved;
+mod grant_room;
 mod keep_mailbox;
 mod take_reveal;
 mod wake_payee;

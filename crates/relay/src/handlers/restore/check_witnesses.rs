@@ -44,7 +44,8 @@ impl CheckWitnessesHandler<'_> {
         bytes: &[u8],
     ) -> Vec<ConnectionId> {
         let Some(Node::Tower(tower)) = self.servers.get(&connection) else { return Vec::new() };
-        let Greeting { edition, records_since } = codec::decode(bytes).unwrap_or_default();
+        let Greeting { edition, records_since, grants } = codec::decode(bytes).unwrap_or_default();
+        self.towers.grants_mut().on_greeting(tower, grants);
         self.on_answer(Node::Tower(tower), connection, edition);
         let mut links =
             self.rollback.on_records_since(tower, records_since, &self.settings.directory);

@@ -23,6 +23,7 @@ use self::index::ChannelIndex;
 pub(crate) use self::record::{ChannelRecord, Party, Phase};
 use crate::invariants::{Broken, holds};
 use crate::parts::recent::Recent;
+use crate::parts::towers::GrantRound;
 use crate::store::{Groups, Indexer, LoadError, PagedTable, Prefix, Survey, stored, tags_at};
 
 /// Channels, each with the relay's share of it.
@@ -183,6 +184,10 @@ impl Channels {
     /// Its states and secrets, which `Channel` guards.
     pub fn update(&mut self, tag: &Tag) -> &mut Channel {
         Arc::make_mut(&mut self.edit(tag).channel)
+    }
+
+    pub fn note_grant_rounds(&mut self, tag: &Tag, rounds: [Option<GrantRound>; 2]) {
+        self.edit(tag).grant_rounds = rounds;
     }
 
     pub fn note_grant(&mut self, tag: &Tag) {

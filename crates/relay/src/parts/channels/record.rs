@@ -10,6 +10,7 @@ use tallyfern_wire::{Amount, Height, PhoneId, RelayId};
 
 use super::close::Close;
 use super::funding::Unconfirmed;
+use crate::parts::towers::GrantRound;
 
 /// All may read it, and only `Channels` can change it.
 #[derive(Serialize, Deserialize)]
@@ -28,6 +29,9 @@ pub(crate) struct ChannelRecord {
     /// Its splice took coins of the phone's in, for no fee.
     #[serde(with = "upgrade::added_since_0_7")]
     pub is_free_deposit: bool,
+    /// When its grants last went out: that for its records, and that for its diary.
+    #[serde(with = "upgrade::added_since_0_8")]
+    pub grant_rounds: [Option<GrantRound>; 2],
 }
 
 fn write_shared<S: Serializer>(channel: &Arc<Channel>, out: S) -> Result<S::Ok, S::Error> {

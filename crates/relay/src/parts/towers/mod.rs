@@ -16,6 +16,7 @@ use tallyfern_wire::{ConnectionId, GroupId, Height, Preimage, Tag, TowerId, diar
 
 use self::allowances::Allowances;
 pub(crate) use self::allowances::{Cargo, PaidFrom};
+pub(crate) use self::grants::GrantRound;
 use self::grants::Grants;
 use self::lags::Lags;
 pub(crate) use self::outgoing::Haste;
@@ -69,7 +70,7 @@ struct TowerRequest {
     is_turned: bool,
 }
 
-stored!(Towers: samples);
+stored!(Towers: grants, samples);
 
 impl Towers {
     pub fn load(state: &StateView, count: usize, now_ms: u64) -> Result<Self, LoadError> {
@@ -78,7 +79,7 @@ impl Towers {
             links,
             requests: BTreeMap::new(),
             allowances: Allowances::default(),
-            grants: Grants::default(),
+            grants: Grants::load(state)?,
             lags: Lags::default(),
             samples: Samples::load(state)?,
         })
@@ -101,24 +102,40 @@ impl Towers {
         self.grants.forget(tag);
     }
 
-    /// To those that may lack it, in the two groups between which a full quota can send a phone (R14).
-    pub fn grant(&mut self, grant: Grant, directory: &Directory, now_ms: u64) {
-        let cargo = if grant.diary.is_some() { Cargo::Pages } else { Cargo::Records };
-        let Some(is_due) = self.grants.take_due((grant.tag, cargo), now_ms) else { return };
-        let order = directory.group_order(&grant.diary.as_ref().map_or(grant.tag, diary::tag));
-        let towers = order.into_iter().take(2).flat_map(|group| directory.group(group));
-        for tower in Vec::from_iter(towers.map(|it| it.id).filter(is_due)) {
-            self.tell(tower, &ToTower::Grant(grant), Haste::Soon);
-        }
+    pub fn grants_mut(&mut self) -> &mut Grants {
+        &mut self.grants
     }
 
-    /// Tells whether another tower has said so too.
-    pub fn on_grant_kept(&mut self, tag: Tag, tower: TowerId) -> bool {
-        self.grants.on_kept(tag, tower)
+    /// To those that may lack it, in the two groups between which a full quota can send a phone (R14).
+    /// `sent` is when it last went out. Gives the round, if it goes out now.
+    pub fn grant(
+        &mut self,
+        grant: Grant,
+        sent: Option<GrantRound>,
+        directory: &Directory,
+        now_ms: u64,
+    ) -> Option<GrantRound> {
+        let round = self.grants.current_round(directory.serial, now_ms);
+        // An earlier leader may have missed the answers that make the next grant a renewal.
+        let is_unanswered =
+            grant.diary.is_none() && !grant.is_renewal && self.grants.await_keepers(grant.tag);
+        let sent = sent.filter(|_| !is_unanswered);
+        if sent == Some(round) {
+            return None;
+        }
+        let order = directory.group_order(&grant.diary.as_ref().map_or(grant.tag, diary::tag));
+        let towers = order.into_iter().take(2).flat_map(|group| directory.group(group));
+        let is_due =
+            |&tower: &TowerId| sent.is_none_or(|it| self.grants.may_lack(tower, it, round));
+        let due = Vec::from_iter(towers.map(|it| it.id).filter(is_due));
+        for &tower in &due {
+            self.grants.note_sent(tower, &grant);
+            self.tell(tower, &ToTower::Grant(grant), Haste::Soon);
+        }
+        (!due.is_empty()).then_some(round)
     }
 
     pub fn on_linked(&mut self, tower: TowerId, connection: ConnectionId) {
-        self.grants.on_linked(tower);
         let (outgoing, silence, lateness) = Default::default();
         *self.link_mut(tower) = TowerLink::Up { connection, outgoing, silence, lateness };
     }

@@ -24,10 +24,7 @@ pub(super) struct Outgoing {
 
 impl Outgoing {
     pub fn push(&mut self, message: &ToTower, haste: Haste) {
-        match message {
-            ToTower::Grant(_) => self.frames.push_wrapped(message),
-            _ => self.frames.push(message),
-        }
+        self.frames.push(message);
         self.haste = self.haste.max(Some(haste));
     }
 

@@ -1,9 +1,9 @@
 //! Carrying phones' questions and envelopes to their towers, and opening gated reveals.
 
-mod grants;
 mod pages;
 
 use tallyfern_channel::{Violation, require};
+use tallyfern_wire::diary::DiaryName;
 use tallyfern_wire::envelope::{Finding, GatedReveal, MAX_ENVELOPE_BYTES};
 use tallyfern_wire::phone::{Question, ToPhone, Upload};
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
@@ -22,7 +22,7 @@ impl CarryToTowersHandler<'_> {
     /// Tells whether a quorum may answer.
     pub fn ask_towers(&mut self, connection: ConnectionId, question: Question) -> bool {
         let Question { request, group, challenge, reserve } = question;
-        self.grant_room(connection, None);
+        self.renew_grants(connection, None);
         let mut choices = [(request, group)].into_iter().chain(reserve);
         // A claim goes to the group that has given the height.
         let is_for_claim = choices.clone().any(|(_, group)| !self.is_down(group, true));
@@ -42,6 +42,12 @@ impl CarryToTowersHandler<'_> {
                 challenge,
             },
         )
+    }
+
+    fn renew_grants(&mut self, connection: ConnectionId, diary: Option<DiaryName>) {
+        if let Some(tag) = self.sessions[&connection].tag() {
+            self.grant_room().grant_room(tag, diary);
+        }
     }
 
     fn is_down(&self, group: GroupId, is_for_claim: bool) -> bool {
@@ -81,7 +87,7 @@ impl CarryToTowersHandler<'_> {
 
     pub fn upload(&mut self, connection: ConnectionId, upload: Upload) -> Result<(), Violation> {
         let Upload { request, group, envelope, reveal } = upload;
-        self.grant_room(connection, None);
+        self.renew_grants(connection, None);
         if self.turn_down(connection, (request, group), reveal.is_some()) {
             return Ok(());
         }
