@@ -14,8 +14,11 @@ use crate::envelope::{PairKey, Subject};
 use crate::tower::{RequestId, Ticket};
 use crate::{Tag, codec};
 
-/// A sealed page has a power of two of bytes within these bounds, so its size says little.
+/// Only wallets before 0.9.0 wrote pages so small.
 pub const MIN_PAGE_BYTES: usize = 256;
+/// It holds a single payment and its state. A larger page has a power of two of bytes, so a page's
+/// size says little.
+pub const USUAL_PAGE_BYTES: usize = 448;
 pub const MAX_PAGE_BYTES: usize = 8 * 1024;
 /// A tower's answer takes no further page once it is this long.
 pub const MAX_READ_BYTES: u32 = 32 * 1024;
@@ -55,7 +58,7 @@ impl DiaryPage {
     pub fn is_well_formed(&self) -> bool {
         self.keep_from <= self.id
             && self.id.number < u32::MAX
-            && self.sealed.len().is_power_of_two()
+            && (self.sealed.len() == USUAL_PAGE_BYTES || self.sealed.len().is_power_of_two())
             && (MIN_PAGE_BYTES..=MAX_PAGE_BYTES).contains(&self.sealed.len())
     }
 

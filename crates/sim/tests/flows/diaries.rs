@@ -13,7 +13,7 @@ use tallyfern_wallet::{Direction, Event, Expiry, Order, Payment};
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::Open;
 use tallyfern_wire::codec;
-use tallyfern_wire::diary::{DiaryRequest, Excerpt, MIN_PAGE_BYTES, PageId};
+use tallyfern_wire::diary::{DiaryRequest, Excerpt, PageId, USUAL_PAGE_BYTES};
 use tallyfern_wire::limits::MAX_HOLDS;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 use tallyfern_wire::tower::ToTower;
@@ -284,7 +284,7 @@ fn a_channel_that_the_lost_phone_had_left_is_not_shown_as_stuck_at_its_dead_rela
 /// The figures of docs/diary.md. Each is for one payment, as it is made, received and heard of.
 #[test]
 fn a_payment_costs_few_bytes_on_the_phones_links_and_at_towers() {
-    for (batch, most_bytes) in [(1, 2700), (5, 860), (100, 410)] {
+    for (batch, most_bytes) in [(1, 2600), (5, 770), (100, 410)] {
         let mut world = world();
         world.mine(150);
         (0..2).for_each(|phone| visit(&mut world, phone));
@@ -319,6 +319,32 @@ fn a_payment_costs_few_bytes_on_the_phones_links_and_at_towers() {
 }
 
 #[test]
+fn a_verdict_shares_the_page_of_its_update_unless_the_relay_withholds_either() {
+    for (is_stalled, has_verdict) in [(false, true), (true, true), (false, false)] {
+        let mut world = world();
+        // A hold that stays gives each of the owner's states a page.
+        hold(&mut world, OWNER, OTHER, LONG);
+        world.rewrite((Party::Phone(OTHER), Party::Replica(1, 0)), |all| {
+            all.retain(|it| !matches!(it, ToRelay::Release(..)))
+        });
+        hold(&mut world, OTHER, OWNER, LONG);
+        let pages = watch_pages(&mut world);
+        world.wake(OWNER);
+        assert!(world.run_until(5000, |world| shown!(world, OWNER, Pending) == 1));
+        let claiming = world.wallet(OWNER).channel().unwrap().newest_state().number;
+        world.rewrite((PHONE, RELAY), move |all| {
+            all.retain(|it| !matches!(it, ToRelay::Step(it) if is_stalled && it.state > claiming))
+        });
+        world.rewrite((RELAY, PHONE), move |all| {
+            all.retain(|it| has_verdict || !matches!(it, ToPhone::Verdict(..)))
+        });
+        world.run_for(1500);
+        assert_eq!(shown!(world, OWNER, Received), usize::from(has_verdict));
+        assert_eq!(pages.take().len(), 2, "one for the claim, and one for its end");
+    }
+}
+
+#[test]
 fn pages_go_round_a_relay_that_drops_them() {
     let mut world = world();
     world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Page { .. })));
@@ -344,7 +370,7 @@ fn every_page_of_single_payments_has_one_size_whatever_they_are() {
     world.run_to_height(expiry);
     visit(&mut world, OWNER);
     let sizes = BTreeSet::from_iter(pages.take().into_iter().map(|(_, bytes)| bytes));
-    assert_eq!(sizes, [MIN_PAGE_BYTES].into());
+    assert_eq!(sizes, [USUAL_PAGE_BYTES].into());
 }
 
 #[test]

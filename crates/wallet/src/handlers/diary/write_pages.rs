@@ -12,13 +12,16 @@ use tallyfern_wire::{GroupId, TowerId, codec, frame};
 use crate::borrows::WritePagesHandler;
 use crate::io::{Event, LinkId, Output};
 use crate::parts::diary::courier::{Errand, Result};
+use crate::parts::diary::writer::Haste;
 use crate::parts::towers::route::Route;
 use crate::records::coins::Wish;
-use crate::records::incoming::is_owed_back;
+use crate::records::incoming::{IncomingStage, is_owed_back};
 use crate::timing::{MAX_ROUND_TRIP_MS, SESSION_PATIENCE_MS};
 
 /// A page holds up what follows it, so on a slow link it takes about a second.
 const SLOW_PAGE_BYTES: usize = 990;
+/// How long a cut waits for an update or a verdict that is on its way.
+const REST_OF_CUT_MS: u64 = 500;
 
 impl WritePagesHandler<'_> {
     fn diary_groups(&mut self) -> Vec<GroupId> {
@@ -146,7 +149,8 @@ impl WritePagesHandler<'_> {
             || self.diary_calls.courier.has_failed()
             || session.is_none()
             || self.channels.home.is_none();
-        if self.diary.writer.is_cut_due(is_slow) {
+        if self.diary.writer.is_cut_due(is_slow) && (is_slow || !self.awaits_rest_of_cut()) {
+            self.diary_calls.courier.on_cut();
             let most_bytes = if is_slow { SLOW_PAGE_BYTES } else { usize::MAX };
             let keys = self.diary_calls.keys(&self.settings.seed);
             self.diary.seal_cut(keys, || self.effects.draw_bytes(), most_bytes);
@@ -157,6 +161,25 @@ impl WritePagesHandler<'_> {
         for page in waiting.cloned().collect::<Vec<_>>() {
             self.send_due_page(page, route, session, ahead);
         }
+    }
+
+    /// A payment's end and the update that settles it come close together, in either order, and
+    /// share a cut. The wait has a limit, as the relay can withhold the second. A wake's first state
+    /// waits for nothing, as its page shows an old image up (R8).
+    fn awaits_rest_of_cut(&mut self) -> bool {
+        let home = self.channels.usable_home();
+        let Some((home, haste)) = home.zip(self.diary.writer.haste_of_steps()) else {
+            return false;
+        };
+        let awaits_update = haste == Haste::Soon && home.channel.pending_changes().is_some();
+        let awaits_verdict = self.diary_calls.courier.has_sent()
+            && !home.phase.will_publish()
+            && self.incoming.iter().any(|it| it.settled && it.stage == IncomingStage::Pending);
+        if !awaits_update && !awaits_verdict {
+            return false;
+        }
+        let since_ms = self.diary_calls.courier.put_cut_off(self.context.now_ms());
+        !self.effects.is_due(self.context, since_ms + REST_OF_CUT_MS)
     }
 
     fn send_due_page(

@@ -27,6 +27,8 @@ pub(crate) struct Courier {
     paced_until_ms: u64,
     /// Since when a page has been waiting for a session.
     waiting_since_ms: Option<u64>,
+    /// Since when a cut has been waiting for an update or a verdict.
+    put_off_since_ms: Option<u64>,
     last_request: u32,
     errands: BTreeMap<u32, Errand>,
     /// The groups that have had their notice in this coverage.
@@ -85,6 +87,14 @@ impl Courier {
 
     pub fn wait_for_session(&mut self, now_ms: u64) -> u64 {
         *self.waiting_since_ms.get_or_insert(now_ms)
+    }
+
+    pub fn put_cut_off(&mut self, now_ms: u64) -> u64 {
+        *self.put_off_since_ms.get_or_insert(now_ms)
+    }
+
+    pub fn on_cut(&mut self) {
+        self.put_off_since_ms = None;
     }
 
     /// With no page left to send, the next goes through the relay again.

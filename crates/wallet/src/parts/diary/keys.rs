@@ -7,8 +7,8 @@ use tallyfern_wire::GroupId;
 use tallyfern_wire::codec::DecodeError;
 use tallyfern_wire::crypto::{DhKey, DhPublic, Nonce, SEAL_OVERHEAD_BYTES, Secret};
 use tallyfern_wire::diary::{
-    self, DiaryKey, DiaryName, DiaryPage, DiarySignature, MAX_PAGE_BYTES, MIN_PAGE_BYTES, PageId,
-    PageMark, PageUpload,
+    self, DiaryKey, DiaryName, DiaryPage, DiarySignature, MAX_PAGE_BYTES, PageId, PageMark,
+    PageUpload, USUAL_PAGE_BYTES,
 };
 use tallyfern_wire::directory::{Directory, TowerEntry};
 use tallyfern_wire::envelope::PairKey;
@@ -18,8 +18,6 @@ use crate::parts::diary::entry::Entry;
 
 const PAGE: Format = Format::new(&[(1, Layout::Of080), (2, Layout::Current)]);
 const SEALING_BYTES: usize = size_of::<Nonce>() + SEAL_OVERHEAD_BYTES;
-/// What the smallest page holds, beside the version and the length of its list.
-pub(crate) const FEW_ENTRY_BYTES: usize = MIN_PAGE_BYTES - SEALING_BYTES - 3;
 /// It leaves a byte for [`Entry::Ahead`].
 pub(crate) const MAX_ENTRY_BYTES: usize = MAX_PAGE_BYTES - SEALING_BYTES - 5;
 
@@ -78,7 +76,10 @@ impl DiaryKeys {
     /// `nonce` is random, as a copy of a whole phone can give two pages the same id.
     pub fn seal(&self, [id, keep_from]: [PageId; 2], entries: &[Entry], nonce: Nonce) -> DiaryPage {
         let mut plain = PAGE.encode(entries);
-        let bytes = (plain.len() + SEALING_BYTES).next_power_of_two().max(MIN_PAGE_BYTES);
+        let bytes = match plain.len() + SEALING_BYTES {
+            ..=USUAL_PAGE_BYTES => USUAL_PAGE_BYTES,
+            more => more.next_power_of_two(),
+        };
         plain.resize(bytes - SEALING_BYTES, 0);
         let sealed = [&nonce[..], &self.sealing.seal(nonce, &[], plain)].concat();
         DiaryPage::new(&self.key, id, keep_from, sealed)

@@ -11,7 +11,7 @@ use tallyfern_wire::{GroupId, Height, PaymentHash, codec, upgrade};
 
 use crate::parts::diary::deliveries::DeliveredRun;
 use crate::parts::diary::entry::{Begun, ChannelName, ChannelStage, Entry, Progress, Subject};
-use crate::parts::diary::keys::{DiaryKeys, FEW_ENTRY_BYTES, MAX_ENTRY_BYTES};
+use crate::parts::diary::keys::{DiaryKeys, MAX_ENTRY_BYTES};
 use crate::parts::diary::retelling::Retelling;
 use crate::records::ids::IdSet;
 use crate::records::revision::Revision;
@@ -392,11 +392,10 @@ impl Writer {
         awaited.chain(others).take(WINDOW).map(|(page, _)| page)
     }
 
-    /// A single payment and the state that holds it do. One larger page would show towers who pays.
-    fn fits_two_small_pages(&self) -> bool {
-        let mut sizes = self.unwritten.values().map(|entry| codec::encode(entry).len());
-        sizes.next_back().is_some_and(|last| last <= FEW_ENTRY_BYTES)
-            && sizes.try_fold(FEW_ENTRY_BYTES, usize::checked_sub).is_some()
+    /// How soon the next cut is needed, if it has only further steps of what is told already.
+    pub fn haste_of_steps(&self) -> Option<Haste> {
+        let is_step = |it: &Subject| matches!(it, Subject::Progress(_) | Subject::Standing(_));
+        self.unwritten.keys().all(is_step).then_some(self.haste)
     }
 
     /// Makes pages of all that is unwritten, so that no later entry can keep one of them waiting.
@@ -406,7 +405,6 @@ impl Writer {
         mut nonce: impl FnMut() -> Nonce,
         most_bytes: usize,
     ) {
-        let most_bytes = if self.fits_two_small_pages() { FEW_ENTRY_BYTES } else { most_bytes };
         let new = BTreeSet::from_iter(self.unwritten.range(CHANNELS).map(|(subject, _)| *subject));
         // A restore can follow a channel only with its first state.
         let channel = |it: &Entry| match *it {
