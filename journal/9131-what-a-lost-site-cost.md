@@ -29,7 +29,13 @@ In one traced run, after the pause: a leader at 0.50 and 0.59 s, serving at 0.87
 | A phone dials again at once after a session's first loss | It paused for 50 to 150 ms, though the leader paces the news. |
 | A new leader keeps a lock for three blocks, if its cutoff is far | The payee's new release raced its return. It must still be released again, and the bound is by height. |
 
-Their gains were not measured singly, as the machine had a load of over 100.
+Their gains were not measured singly, as the machine had a load of over 100. With all of them, on two starved cores, leaders were elected about 0.5 s after the pause.
+
+Two more came from that run:
+
+- **A new leader took 0.3 s to serve, though it loaded in 45 to 75 ms.** It gave the chain's last leader, which was in the lost site, a head start of 250 ms. Following the chain during the load
+  saved nothing, and was not kept. The new leader now asks all of the chain's replicas at once. That was not timed.
+- **The shorter patience toppled a leader when the site came back,** with eight nodes starting on the two cores, and several in a second run. So for a minute after any replica's restart, followers have their full patience.
 
 `a_batch_costs_four_frames` now asks that 13 of 20 samples cost exactly four frames, and not 16, as a pulse falls into a quarter of them.
 

@@ -139,6 +139,11 @@ impl ChainClient {
         self.0.replicas.addresses()
     }
 
+    /// The next new link asks all replicas at once, and gives the last known leader no head start.
+    pub fn doubt_leader(&self) {
+        self.0.replicas.forget_leader();
+    }
+
     /// Whether the chain has last told a follower of this client that it never had that follower's
     /// last block. The follower then waits, as for a lost link.
     pub fn lacks_blocks(&self) -> bool {

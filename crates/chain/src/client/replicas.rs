@@ -243,6 +243,10 @@ impl Replicas {
         Link::begin(names::connect_by(address, self.route).await?, &CHAIN).await
     }
 
+    pub fn forget_leader(&self) {
+        *self.lead() = None;
+    }
+
     pub fn are_on_radio(&self) -> bool {
         matches!(self.route, Route::Radio { .. })
     }

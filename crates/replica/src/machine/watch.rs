@@ -55,6 +55,12 @@ impl Watch {
         self.remember(ELECTION_TICKS);
     }
 
+    /// A replica has started again. The leader has its backlog to read and send, and it knows nothing
+    /// of that leader's lateness.
+    pub fn on_restart(&mut self) {
+        self.remember(ELECTION_TICKS);
+    }
+
     /// A process that has ended was not late.
     pub fn on_link_closed(&mut self, peer: usize) {
         self.suspect.take_if(|(suspect, _)| *suspect == peer);

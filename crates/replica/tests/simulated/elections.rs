@@ -56,6 +56,22 @@ fn a_leader_that_grows_ever_later_is_not_replaced() {
 }
 
 #[test]
+fn a_leader_that_stalls_over_a_returning_replica_is_not_replaced() {
+    for seed in 0..30 {
+        let (mut cluster, leader) = serving(seed);
+        forget_lateness(&mut cluster);
+        let (term, returning) = (cluster.newest_term(), (leader + 1) % 3);
+        cluster.crash(returning);
+        cluster.run_for(1000);
+        cluster.start(returning);
+        cluster.run_for(2000 + seed * 7);
+        stall(&mut cluster, leader, 450);
+        cluster.run_for(1000);
+        assert_eq!(cluster.newest_term(), term, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_false_election_is_not_repeated() {
     for seed in 0..30 {
         let (mut cluster, leader) = serving(seed);
