@@ -341,6 +341,8 @@ pub enum ToPhone {
     Date(u64),
     /// In a greeting: only the hello that `lacks_offers` has come, so all must be made again.
     OffersMissed,
+    /// Answers `AskBacking` for the purse of this note: the relay that it is bound to is out of reach.
+    BackingWaits(PaymentHash),
 }
 
 /// How much of a sale the letters are that a payee names together.

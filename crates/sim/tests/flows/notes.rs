@@ -30,6 +30,21 @@ fn market(bound_to: Option<usize>) -> World {
     world
 }
 
+#[test]
+fn a_purse_that_is_bound_to_a_dead_relay_holds_no_sync_up_and_is_filled_later() {
+    let mut world = World::new(Shape::default());
+    world.kill_relay(1);
+    world.run_for(10_000);
+    world.keep_purse(BUYER, PURSE, BLOCKS, Some(TRADER)).unwrap();
+    let woke_ms = world.now_ms();
+    sync(&mut world, BUYER);
+    assert!(world.now_ms() - woke_ms < 4000 && in_purse(&world) == 0);
+    world.start_relay(1);
+    world.run_for(10_000);
+    sync(&mut world, BUYER);
+    assert_eq!(in_purse(&world), PURSE);
+}
+
 /// No longer than the wallet says that it needs.
 fn sync(world: &mut World, phone: usize) {
     world.wake(phone);

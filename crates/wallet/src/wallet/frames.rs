@@ -122,6 +122,7 @@ impl Wallet {
             ToPhone::WakeTokenStored => self.parts.leave_wake_token().on_wake_token_stored(),
             ToPhone::Promise(hash, it) => _ = self.parts.get_ticket().on_promise(hash, *it),
             ToPhone::Backing(backing) => self.parts.purse().on_backing(*backing),
+            ToPhone::BackingWaits(hash) => self.parts.purse().on_backing_put_off(&hash),
             ToPhone::Assigned(answer) => self.parts.purse().on_assigned(*answer),
             ToPhone::Behind => self.parts.leave_old_disks().on_relay_behind(),
             ToPhone::LastRevoked(state, secret) => {

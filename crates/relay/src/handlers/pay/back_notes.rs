@@ -33,6 +33,11 @@ impl BackNotesHandler<'_> {
         let is_allowed = self.notes.allows(connection, hashes.len(), self.context.now_ms);
         let found = is_allowed.then(|| self.unspent(&hashes)).flatten();
         match found.filter(|(purse, _)| purse.payer == self.sessions[&connection].phone()) {
+            Some((Purse { bound_at: Some(relay), .. }, _))
+                if self.peers.link_to(relay).is_none() =>
+            {
+                self.sessions[&connection].tell(&ToPhone::BackingWaits(hashes[0]))
+            }
             Some((Purse { name, bound_at: Some(relay), .. }, _)) => {
                 self.keep_cover().state_to(relay);
                 self.peers.tell(relay, ToPeer::Reserve(hashes, name.expiry))

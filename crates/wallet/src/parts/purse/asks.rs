@@ -73,6 +73,13 @@ impl NoteAsks {
         self.made.get_mut(ask).is_some_and(|it| !std::mem::replace(&mut it.is_denied, true))
     }
 
+    /// As [`Self::deny`], for the backing of this note's purse.
+    pub fn put_off_backing(&mut self, note: &PaymentHash) {
+        for (ask, made) in &mut self.made {
+            made.is_denied |= matches!(ask, Ask::Backing(notes) if notes.contains(note));
+        }
+    }
+
     /// As when a relay is down.
     pub fn is_unanswered(&self, ask: &Ask) -> bool {
         self.made.get(ask).is_some_and(|it| it.times >= it.answers + TRIES)

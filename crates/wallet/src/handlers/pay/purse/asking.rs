@@ -65,6 +65,10 @@ impl PurseHandler<'_> {
         Some(ToRelay::Assign(assignment.into()))
     }
 
+    pub fn on_backing_put_off(&mut self, note: &tallyfern_wire::PaymentHash) {
+        self.link.talk().inquiries.notes.put_off_backing(note);
+    }
+
     /// It is kept only if a payee would believe it.
     pub fn on_backing(&mut self, backing: Backing) {
         let backed = |purse: &Purse| {
