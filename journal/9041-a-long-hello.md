@@ -24,4 +24,18 @@ At first a third of an outbox of 60 took two more, as the first batch was sized 
 | The same, beside letters | 4 | 2 |
 | 60 queued | 3 or more | 2 for 16, and 3 |
 
+**On real processes,** as p50; p99 in ms. These are builds of the dev profile on a busy machine, one after the other, and the later build has other changes too. Audits were clean.
+
+| pay to saved | before | now |
+| --- | --- | --- |
+| An outbox beside letters, seed 14 | 1,677; 1,913 | 714; 1,655 |
+| The same, seed 13, as the load rose | 1,627; 1,722 | 804; 1,981 |
+| An outbox alone, seed 14 | 1,071; 1,182 | 708; 1,052 |
+| 5,000 queued, side by side | 7,188; 12,182 | 6,703; 11,634 |
+
+**The p99 of 1,000 is missed.** The p90 is 739, and the slower wakes were not traced. They take four round trips, as a hello with no offers does.
+
+**A regression on the way.** At first 5,000 took over 16 s. A batch is timed only when it is full, which was tested by equality, and the hello's offers stood beside it. So batches stayed at 280.
+An outbox of 5,000 is still far from its floor: about every second update has only the 56 offers of the link's first window.
+
 **Tests.** `flights::outboxes`, and `a_long_hello_replaces_the_short_one` and `a_forged_piece` on real sockets.

@@ -17,4 +17,7 @@ The verdict must wait for the preimage's commit. A new leader without the preima
 
 A refund's verdict and the relay's own verdicts wait as before. A verdict also waits if its phone has other news in the same turn, which is often so for a busy till.
 
+**Its gain is not shown on real processes.** Three pairs of runs on a busy machine gave a p50 of 1,714 and then 1,706 ms, 1,769 and 1,967, and 1,829 and 1,674.
+The later build also had other changes, among them the long hello, which puts an update ahead of the claim's. The simulator shows each of the three words leave with no commit.
+
 **Tests.** `flights::commits` cuts the leader from its followers at the release, at the reveal, and at fifteen moments after that.

@@ -3,7 +3,7 @@
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::Event;
 use tallyfern_wire::codec;
-use tallyfern_wire::phone::{Hello, MAX_EARLY_OFFERS, MAX_QUICK_HELLO_BYTES};
+use tallyfern_wire::phone::{Hello, MAX_EARLY_OFFERS, MAX_QUICK_HELLO_BYTES, ToRelay};
 
 use crate::hellos::record_hellos;
 use crate::scene::*;
@@ -50,6 +50,15 @@ const PAID_IN: u64 = 4;
 fn the_rest_of_a_longer_outbox_follows_a_round_trip_later() {
     let [saved, _] = round_trips(&mut before_a_wake(RTT_MS, 60, 0));
     assert_eq!(saved, [vec![2; MAX_EARLY_OFFERS], vec![3; 60 - MAX_EARLY_OFFERS]].concat());
+}
+
+#[test]
+fn the_batch_after_a_long_hello_is_timed_so_that_later_ones_can_grow() {
+    let mut world = before_a_wake(RTT_MS, 200, 0);
+    let up = Heard::between(&mut world, UP);
+    world.wake(HERO);
+    wait(&mut world, |world| shown!(world, HERO, Saved) > 0);
+    assert_eq!(up.count(|it| matches!(it, ToRelay::Ping)), 1);
 }
 
 #[test]

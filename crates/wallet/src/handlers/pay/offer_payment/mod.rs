@@ -61,7 +61,8 @@ impl OfferPaymentHandler<'_> {
                 Err(reason) => self.outgoing.show_rejected(&hash, reason, self.effects),
             }
         }
-        let is_full = before < most && self.link.talk().offers.standing().len() == most;
+        // The hello's offers stand beside a whole batch, once the phone has signed for them.
+        let is_full = before < most && self.link.talk().offers.standing().len() >= most;
         let link_ms = self.link.dial_and_round_trip_ms();
         if let Some((_, round_trip_ms)) = link_ms.filter(|_| is_full && most < MAX_BATCH)
             && self.link.talk().offers.on_full_batch(now_ms, round_trip_ms)
