@@ -35,7 +35,8 @@ def test_a_number_is_looked_up_saved_and_paid_with_no_registrar(tmp_path: Path) 
             finally:
                 registrar.kill()
         assert (found.number, found.name) == ("+254712345678", "Amina Otieno")
-        assert is_number(found.number) and not is_number(found.request)
+        assert is_number(found.number)
+        assert not is_number(found.request)
         buyer.save_contact(found.request)
         with pytest.raises(WalletError.NotReady):
             buyer.look_up(found.number, 500)
