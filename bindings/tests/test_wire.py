@@ -201,7 +201,7 @@ def test_a_live_relay_greets_this_client_and_answers_its_ping(directory: Path) -
 
         hello = dict.fromkeys(TYPES["Hello"][1]) | {"has_signed_next": False, "restore": False}
         hello |= {"attempt": 1, "directory": 0, "lookups": [], "offers": [], "features": 1 << 30}
-        hello = enc("Hello", hello) + b"a later field"
+        hello = enc("Hello", hello | {"lacks_offers": False}) + b"a later field"
         link.sendall(b"TF\x08\1" + prefixed(noise.write_message(hello), 2))
         assert got.read(4) == b"TF\x08\2"
         assert messages(bytes(noise.read_message(record())))[-1] == ("Welcome", ("Unknown", None))
