@@ -29,7 +29,8 @@ pub const HAS_CHANNEL: &str = "this phone has a channel with the relay already";
 pub const MAX_QUICK_HELLO_BYTES: usize = 1090;
 /// A hello with more offers than fit that goes in pieces, and may not arrive.
 pub const MAX_LONG_HELLO_BYTES: usize = 7000;
-pub const MAX_EARLY_OFFERS: usize = 16;
+/// If the link has become narrow, each keeps a payee waiting for most of a second.
+pub const MAX_EARLY_OFFERS: usize = 8;
 /// Their answer takes 6 s on the narrowest link.
 pub const MAX_WAIVERS: usize = 64;
 /// Room for a push service's token that is sealed to the gateway.

@@ -47,13 +47,16 @@ fn a_usual_outbox_is_saved_in_two_round_trips_whether_or_not_letters_wait() {
 const PAID_IN: u64 = 4;
 
 #[test]
-fn the_rest_of_a_longer_outbox_follows_a_round_trip_later() {
-    let [saved, _] = round_trips(&mut before_a_wake(RTT_MS, 60, 0));
-    assert_eq!(saved, [vec![2; MAX_EARLY_OFFERS], vec![3; 60 - MAX_EARLY_OFFERS]].concat());
+fn a_longer_outbox_risks_no_bytes_before_the_greeting() {
+    let mut world = before_a_wake(RTT_MS, MAX_EARLY_OFFERS + 1, 0);
+    let hellos = record_hellos(&mut world, true);
+    let [saved, _] = round_trips(&mut world);
+    assert_eq!(saved, vec![3; MAX_EARLY_OFFERS + 1]);
+    assert!(hellos.borrow()[0].len() <= MAX_QUICK_HELLO_BYTES);
 }
 
 #[test]
-fn the_batch_after_a_long_hello_is_timed_so_that_later_ones_can_grow() {
+fn the_first_batch_of_a_long_outbox_is_timed_so_that_later_ones_can_grow() {
     let mut world = before_a_wake(RTT_MS, 200, 0);
     let up = Heard::between(&mut world, UP);
     world.wake(HERO);

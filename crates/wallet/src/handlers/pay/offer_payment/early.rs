@@ -44,6 +44,7 @@ impl OfferPaymentHandler<'_> {
         }
     }
 
+    /// A longer outbox waits for the greeting, which shows how wide the link is.
     pub fn offer_early(&mut self, hello: &mut Hello) {
         if self.add_early_offers(hello).is_none() {
             (hello.offers, hello.presigned) = (Vec::new(), None);
@@ -65,10 +66,9 @@ impl OfferPaymentHandler<'_> {
         let home = self.channels.usable_home().filter(|_| hello.question.is_some())?;
         (home.channel.is_at_rest() && self.funds.wish.is_none() && !self.reorgs().is_unfunded())
             .then_some(())?;
-        let mut chosen = self.payments().offerable(home, &BTreeSet::new());
+        let chosen = self.payments().offerable(home, &BTreeSet::new());
         let most_bytes = if self.may_send_long_hello() {
-            chosen.truncate(MAX_EARLY_OFFERS);
-            MAX_LONG_HELLO_BYTES
+            (chosen.len() <= MAX_EARLY_OFFERS).then_some(MAX_LONG_HELLO_BYTES)?
         } else {
             // On a narrow link the rest could not follow at once, and would wait for those that went.
             (chosen.len() <= QUICK_OFFERS).then_some(MAX_QUICK_HELLO_BYTES)?
