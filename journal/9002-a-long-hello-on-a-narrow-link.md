@@ -10,8 +10,10 @@ program, for the wait itself. The phone was last on a wide link, so it risks a l
 | No long hello (1bf32d0e) | 13.4 to 13.5 | 13.4 to 13.5 |
 | 16 offers, sent twice | 29.4 to 29.9 | 34.9 to 36.5 |
 | 16 offers, sent once | 24.1 to 24.3 | 29.2 to 29.4 |
+| Eight or none | Not played | 13.4 to 13.5 |
 
 So the long hello broke the third promise. Now it carries a whole outbox of up to eight, or nothing, and its pieces are copied only if there are two.
+With five or eight queued, the wait is 18.4 to 20.3 s, which is still up to 7 s more than before.
 A longer outbox goes as it did before, and loses the gain that 9041 gives for 60 payments. `the_rest_of_a_longer_outbox_follows_a_round_trip_later` went
 with that, and `a_longer_outbox_risks_no_bytes_before_the_greeting` has the new rule.
 
