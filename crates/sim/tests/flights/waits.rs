@@ -137,3 +137,14 @@ fn a_long_greeting_with_kept_locks_has_its_draft_and_welcome_first_and_saves_a_r
     let first = lengths.split_inclusive(|&(_, has_welcome)| has_welcome).next().unwrap();
     assert!(first.iter().map(|it| it.0).sum::<usize>() < 1200, "{lengths:?}");
 }
+
+#[test]
+fn a_payee_whose_long_greeting_has_a_draft_is_not_synced_before_it_is_paid() {
+    let mut world = new_world(Shape { phone_rtt_ms: RTT_MS, ..shape() });
+    (0..6).for_each(|_| _ = hold(&mut world, PAYER, PAYEE, DAY));
+    miss_draft(&mut world);
+    let down = Heard::between(&mut world, DOWN);
+    world.wake(PAYEE);
+    wait(&mut world, |world| world.wallet(PAYEE).is_synced());
+    assert_eq!(shown!(world, PAYEE, Received), 6, "after {} drafts", down.count(is_draft));
+}
