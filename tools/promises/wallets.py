@@ -504,6 +504,7 @@ def operate(cluster: Cluster, record: dict[str, Any]) -> None:
     for step in (
         "restart",
         "add-group",
+        "add-tower group-1",
         "open-group group-1",
         "retire-group group-0",
         "remove-group group-0",
