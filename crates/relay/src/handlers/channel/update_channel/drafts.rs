@@ -48,9 +48,15 @@ impl UpdateChannelHandler<'_> {
 
     pub(super) fn send_draft(&mut self, connection: ConnectionId, tag: Tag, changes: Changes) {
         let hash = self.sessions[&connection].agenda().hash_ahead();
-        let planned = self.channels.update(&tag).plan_draft(changes, hash);
-        planned.expect("every part was checked against the channel's rules");
-        self.sign_in_parallel().sign_draft(tag, connection);
+        let checked = "every part was checked against the channel's rules";
+        if self.sessions[&connection].is_greeted() {
+            self.channels.update(&tag).plan_draft(changes, hash).expect(checked);
+            self.sign_in_parallel().sign_draft(tag, connection);
+        } else {
+            // The welcome may leave before the turn ends, and says that all that waits has been told.
+            let step = self.channels.update(&tag).draft(changes, hash).expect(checked);
+            self.sessions[&connection].tell(&ToPhone::Draft(Box::new(step)));
+        }
     }
 
     /// The phone has said that it has signed nothing after `signed`.
