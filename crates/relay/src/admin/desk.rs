@@ -9,7 +9,7 @@ use tallyfern_admin::{
 };
 use tallyfern_chain::ChainClient;
 use tallyfern_replica::{Observer, Replica};
-use tallyfern_wire::directory::Directory;
+use tallyfern_wire::directory::{Directory, RelayStatus as Listing};
 use tallyfern_wire::features::Features;
 use tallyfern_wire::{Height, Reference};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
@@ -202,6 +202,9 @@ impl Source for Clerk {
         let (leader, standing) = (self.ask(Question::Status).await, self.observer.standing());
         let (id, state) = (&self.settings.id, self.observer.applied());
         let directory = self.directory_in_use(standing.in_step > 0).await?;
+        // The logic halts before that directory is committed, and must not seem to have old disks.
+        let abandoned =
+            Some(self.feed.latest().directory.status(*id)).filter(|it| *it == Listing::Abandoned);
         let summons_blocks_left = *self.summons_blocks_left.borrow();
         let mates_unreached = self.mates_unreached.borrow().clone();
         let is_cut_off_from_chain = *self.is_cut_off_from_chain.borrow();
@@ -210,7 +213,7 @@ impl Source for Clerk {
             replica: self.replica,
             replicas: self.replicas,
             directory_serial: directory.serial,
-            listed_as: directory.status(*id),
+            listed_as: abandoned.unwrap_or(directory.status(*id)),
             height: spawn_blocking(move || Sentry::committed_cursor(&state)).await??.height,
             term: standing.term,
             is_recovering: standing.is_recovering,
