@@ -12,6 +12,7 @@ use tallyfern_wallet::phone::{Books, Transfer};
 use tallyfern_wallet::{Mark, Payment, Setup, Turn, Wallet};
 use tallyfern_wire::channel::Step;
 use tallyfern_wire::directory::Directory;
+use tallyfern_wire::payment::Letter;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Height, PhoneId, RelayId, StateNumber, Tag, codec};
 
@@ -182,6 +183,14 @@ impl RelayStore {
     pub(crate) fn has_had_draft(&self, tag: Tag, step: &Step) -> bool {
         let changes = step.changes.as_ref().map(codec::encode);
         changes.is_some_and(|changes| self.drafts.contains(&(tag, step.state, changes)))
+    }
+
+    pub(crate) fn letters_for(&self, payee: PhoneId) -> impl Iterator<Item = Letter> {
+        self.scan(Prefix::Mail as u8).filter_map(move |(_, value)| {
+            let start = postcard::take_from_bytes::<(PhoneId, RelayId, Letter)>(&value[1..]);
+            let (to, _, letter) = start.expect("a record starts with these").0;
+            (to == payee).then_some(letter)
+        })
     }
 
     /// Of the last block that the relay has read.

@@ -1,5 +1,6 @@
 //! The checkers. They read only what was stored, sent, shown or mined.
 
+mod backing;
 mod books;
 mod calls;
 mod channels;
@@ -14,6 +15,7 @@ mod reorgs;
 mod reveals;
 mod stall;
 mod summonses;
+mod syncs;
 mod tokens;
 mod wiretap;
 mod withdrawals;

@@ -9,7 +9,7 @@ mod phones;
 mod reorgs;
 mod stall;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tallyfern_replica::StateView;
@@ -19,7 +19,7 @@ use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::deadlines::{Margins, is_final};
 use tallyfern_wire::directory::RelayStatus;
-use tallyfern_wire::{Amount, Height, Tag};
+use tallyfern_wire::{Amount, Height, PaymentHash, Tag};
 
 pub(crate) use drain::BURIAL_BLOCKS;
 pub use faults::{Death, Disk};
@@ -51,6 +51,8 @@ pub struct World {
     next_check_ms: u64,
     /// By order id, for promise 3.
     pub(crate) waiting_since_ms: BTreeMap<u64, u64>,
+    /// The letters that each phone had as it woke, until it is synced.
+    pub(crate) waiting_at_wake: BTreeMap<usize, BTreeSet<PaymentHash>>,
 }
 
 impl World {
@@ -98,6 +100,7 @@ impl World {
             next_order: 0,
             next_check_ms: 0,
             waiting_since_ms: BTreeMap::new(),
+            waiting_at_wake: BTreeMap::new(),
         };
         world.phones.iter_mut().for_each(|phone| phone.turn(&mut world.env));
         shape.servers().into_iter().for_each(|server| world.start(server, Disk::Kept));
@@ -149,7 +152,10 @@ impl World {
         let Some((party, input)) = self.env.next(until_ms) else { return false };
         match (self.actors.get_mut(&party), party) {
             (Some(actor), _) => actor.handle(&mut self.env, party, input),
-            (None, Party::Phone(phone)) => self.phones[phone].handle(&mut self.env, input),
+            (None, Party::Phone(phone)) => {
+                self.phones[phone].handle(&mut self.env, input);
+                self.check_sync(phone);
+            }
             (None, _) => {}
         }
         for line in logs::take() {

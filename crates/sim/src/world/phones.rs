@@ -42,6 +42,11 @@ impl World {
     }
 
     pub fn wake(&mut self, phone: usize) {
+        if !self.is_online(phone) {
+            let letters = self.letters_for(phone);
+            self.waiting_at_wake.remove(&phone);
+            self.waiting_at_wake.extend((!letters.is_empty()).then_some((phone, letters)));
+        }
         self.phones[phone].wake(&mut self.env);
     }
 

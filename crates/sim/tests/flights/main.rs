@@ -13,4 +13,5 @@ mod outboxes;
 mod releases;
 mod room;
 mod scene;
+mod syncs;
 mod waits;
