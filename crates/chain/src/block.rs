@@ -56,6 +56,19 @@ pub struct Anchor {
     pub block: Cursor,
 }
 
+/// The last spend of a channel's funding, among the blocks that a tower has not read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OldSpend {
+    pub height: Height,
+    /// `None` if it has over [`Self::MAX_TX_BYTES`].
+    pub tx: Option<Transaction>,
+}
+
+impl OldSpend {
+    /// Over twice the largest commitment that a phone signs. Anybody can publish a larger one.
+    pub const MAX_TX_BYTES: usize = 2048;
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ChainEvent {
     Connected(Arc<Block>),

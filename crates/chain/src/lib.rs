@@ -11,7 +11,7 @@ pub mod package;
 pub mod protocol;
 mod rejection;
 
-pub use block::{Anchor, Block, ChainEvent, Cursor, median_time};
+pub use block::{Anchor, Block, ChainEvent, Cursor, OldSpend, median_time};
 pub use client::{ChainAddresses, ChainClient, ChainControl, ChainError, Look};
 pub use directory::KnownDirectory;
 pub use faucet::{FaucetId, MAX_FAUCET_OUTPUTS, MAX_SMALL_GRANT};

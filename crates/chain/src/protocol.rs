@@ -62,6 +62,11 @@ pub enum Request {
     Directory(KnownDirectory),
     /// Answered with those that are confirmed and unspent, with that amount and key.
     Unspent(Vec<tallyfern_wire::channel::Coin>),
+    /// Answered with the block so far below the tip, or with block 0 while old spends cannot be
+    /// looked up.
+    Start(tallyfern_wire::Height),
+    /// Answered with each tag's last spend up to this block. A chain that lacks the block refuses.
+    OldSpends(crate::Cursor, Vec<tallyfern_wire::Tag>),
 }
 
 /// The replica that answers on a link. The other two pass their links on to it.

@@ -15,6 +15,8 @@ pub enum Input {
     /// From following the chain after [`crate::Tower::cursor`].
     Chain(ChainEvent),
     ChainAnswer(Round, ChainAnswer),
+    /// For a tower that has read no block: it need read none up to this one, which is buried.
+    Start(tallyfern_chain::Cursor),
     /// The last [`Output::Write`] is durable.
     Written,
     /// From here on the tower answers uploads with `Full`, and goes on watching.

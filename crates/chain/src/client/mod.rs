@@ -164,6 +164,22 @@ impl ChainClient {
         self.call(&Request::Directory(known)).await
     }
 
+    /// Where a tower with no store can begin: `depth` blocks below the tip, or else at block 0.
+    pub async fn start(&self, depth: tallyfern_wire::Height) -> Result<Cursor, ChainError> {
+        let start: Cursor = self.call(&Request::Start(depth)).await?;
+        check_height(start.height)?;
+        Ok(start)
+    }
+
+    /// One for each of up to [`MAX_REQUEST_ITEMS`] tags.
+    pub async fn old_spends(
+        &self,
+        through: Cursor,
+        tags: Vec<tallyfern_wire::Tag>,
+    ) -> Result<Vec<Option<crate::OldSpend>>, ChainError> {
+        self.call(&Request::OldSpends(through, tags)).await
+    }
+
     /// The index of the replica that mines.
     pub async fn leader(&self) -> Result<u8, ChainError> {
         self.call(&Request::Lead).await.map(|lead: Lead| lead.replica)

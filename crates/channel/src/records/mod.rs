@@ -15,7 +15,7 @@ use chacha20::ChaCha20;
 use chacha20::cipher::{KeyIvInit, StreamCipher};
 use tallyfern_wire::crypto::digest;
 
-pub use crate::tx::published::{funding_tag, state_number};
+pub use crate::tx::published::{funding_tag, spent_tags, state_number};
 pub use claim::{MAX_CLAIM_RECORD_BYTES, claim_record, claim_record_2, is_earlier_claim_record};
 pub use gating::{claim_term, gated_claim_record, has_claim_locks, mark_claim_record};
 pub use penalty::{penalty_record, penalty_record_1, penalty_record_bytes};

@@ -20,6 +20,11 @@ pub fn funding_tag(tx: &Transaction) -> Option<Tag> {
     tx.input.iter().find_map(|input| Some(tag(&funding_keys(input)?, input.previous_output)))
 }
 
+/// The tags of all that `tx` spends. One transaction can close several channels.
+pub fn spent_tags(tx: &Transaction) -> impl Iterator<Item = Tag> {
+    tx.input.iter().filter_map(|input| Some(tag(&funding_keys(input)?, input.previous_output)))
+}
+
 /// The state number of a signed commitment. Other spends of a funding output have none.
 pub fn state_number(commitment: &Transaction) -> Option<StateNumber> {
     read_number(&funding_keys(commitment.input.first()?)?, commitment)

@@ -41,6 +41,8 @@ impl TowerNode {
 
     fn start(&mut self, env: &mut Env, me: Party) {
         env.set_accepting(me, true);
+        let start = env.chain.ledger.start(self.settings.bury_blocks);
+        self.tower.handle(env.now_ms(), tower::Input::Start(start)).expect(SOUND);
         env.follow_chain(me, self.tower.cursor());
         let own_key = env.directory.towers[usize::from(self.settings.id.0)].link_key;
         for mate in self.settings.sources() {
@@ -78,6 +80,9 @@ fn answer(env: &mut Env, me: Party, request: ChainRequest) -> ChainAnswer {
             fee_rate: ledger.fee_rate(),
             coins: coins_of.map(|key| ledger.coins(&key)),
         }),
+        ChainRequest::OldSpends(through, tags) => {
+            ledger.old_spends(through, &tags).map_or(ChainAnswer::Failed, ChainAnswer::OldSpends)
+        }
         ChainRequest::Broadcast(txs) => {
             ChainAnswer::Broadcast(txs.into_iter().map(|tx| env.broadcast(me, vec![tx])).collect())
         }

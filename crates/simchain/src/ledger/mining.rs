@@ -41,6 +41,7 @@ impl<S: Store> Ledger<S> {
         update.clear_promises(promised.stored);
         (0..blocks).for_each(|_| update.connect(&offers));
         let (tip, mut writes) = update.finish();
+        writes.extend(self.history().index_old_spends());
         if writes.iter().map(size).sum::<usize>() > PIECE_BYTES {
             // With these stored, the next opening can finish the block.
             let mut promises = Update::new(&self.store, self.tip);

@@ -12,6 +12,7 @@ mod replaced;
 pub(crate) mod rules;
 mod selection;
 mod shown;
+mod spends;
 mod update;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};

@@ -8,6 +8,8 @@
 //! | `o` outpoint | [`Output`], spent or not |
 //! | `a` key !amount outpoint | [`Coin`], while unspent |
 //! | `c` key outpoint | the same in format 1, until the ledger is opened |
+//! | `f` tag height index | nothing; that transaction spends the funding with that tag |
+//! | `i` | the key of the next transaction of an earlier release to index so, or nothing once all are |
 //! | `g` | all that the faucet has given |
 //! | `s` block hash | the [`Cursor`] of an undone block's parent |
 //! | `n` index | a transaction promised a place in the next block |
@@ -98,9 +100,9 @@ pub(super) fn convert_coin_index(store: &mut impl Store) {
     }
 }
 
-/// Those of transactions, outputs and coins. Connecting their block again writes them the same.
+/// Those of transactions, outputs, coins and funding spends. Connecting their block again writes them the same.
 pub(super) fn is_of_contents(key: &[u8]) -> bool {
-    matches!(key, [b'x' | b'o' | b'a', ..])
+    matches!(key, [b'x' | b'o' | b'a' | b'f', ..])
 }
 
 pub(super) fn undone_key(hash: BlockHash) -> Vec<u8> {
@@ -119,7 +121,7 @@ impl<'a, R: Read> History<'a, R> {
         self.0.intact(codec::decode(&self.0.get(key)?))
     }
 
-    fn decode_tx(&self, bytes: &[u8]) -> Option<Transaction> {
+    pub(super) fn decode_tx(&self, bytes: &[u8]) -> Option<Transaction> {
         consensus::deserialize(bytes).map_err(|error| self.0.report_damage(&error)).ok()
     }
 

@@ -9,6 +9,7 @@ use tallyfern_wire::{Height, codec};
 
 use super::records::*;
 use super::rules::Offer;
+use super::spends::spend_keys;
 use crate::{Read, Writes};
 
 pub(super) struct Update<'a, R> {
@@ -36,6 +37,8 @@ impl<'a, R: Read> Update<'a, R> {
         for (index, Offer { tx, txid, .. }) in (0..).zip(offers) {
             engine.input(&txid[..]);
             self.writes.insert(tx_key(height, index), Some(consensus::serialize(&**tx)));
+            self.writes
+                .extend(spend_keys(tx, &tx_key(height, index)).map(|key| (key, Some(Vec::new()))));
             self.mark_inputs(tx, Some((height, index)));
             let of_commitment = is_commitment(tx);
             for (vout, out) in (0..).zip(&tx.output) {
@@ -51,7 +54,9 @@ impl<'a, R: Read> Update<'a, R> {
     /// Undoes `block`, which must be the tip.
     pub fn disconnect(&mut self, block: &Block) {
         for (index, tx) in block.txs.iter().enumerate().rev() {
-            self.writes.insert(tx_key(block.height, index as u32), None);
+            let place = tx_key(block.height, index as u32);
+            self.writes.extend(spend_keys(tx, &place).map(|key| (key, None)));
+            self.writes.insert(place, None);
             let txid = tx.compute_txid();
             for (vout, out) in (0..).zip(&tx.output) {
                 let outpoint = OutPoint::new(txid, vout);

@@ -126,6 +126,7 @@ impl Node {
             | Request::Shown(outpoints) => outpoints.len(),
             Request::Broadcast(packages) => packages.len(),
             Request::Unspent(coins) => coins.len(),
+            Request::OldSpends(_, tags) => tags.len(),
             _ => 1,
         };
         let allowed =
@@ -152,6 +153,13 @@ impl Node {
             }
             Request::Unspent(coins) => {
                 self.read(published.view, move |view| ok(History(view).unspent(&coins))).await?
+            }
+            Request::Start(depth) => {
+                self.read(published.view, move |view| ok(History(view).start(depth))).await?
+            }
+            Request::OldSpends(through, tags) => {
+                let find = move |view: &View| encode(History(view).old_spends(through, &tags));
+                self.read(published.view, find).await?
             }
             Request::Coins(key) => {
                 self.read(published.view, move |view| ok(History(view).coins(&key))).await?

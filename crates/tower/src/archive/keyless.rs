@@ -187,6 +187,9 @@ impl<S: Store> Archive<S> {
     }
 
     pub fn funding(&mut self, tag: Tag) -> Result<Funding> {
+        if !self.knows_funding(&tag)? {
+            return Ok(Funding::Other);
+        }
         let Some(spent) = self.spent(&tag)? else { return Ok(Funding::Unspent) };
         let commitment = self.closing(tag)?.filter(|_| !spent.buried).and_then(|it| it.commitment);
         let slot = commitment

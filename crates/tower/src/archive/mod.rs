@@ -1,5 +1,6 @@
 //! All that a tower keeps: records, on a shelf for each tag and writer, and spent tags.
 
+mod checks;
 mod closings;
 mod copies;
 mod damaged;
@@ -20,6 +21,7 @@ mod unstamped;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use checks::Checks;
 pub(crate) use closings::{Closing, Spent};
 pub use copies::Copies;
 pub use damaged::Salvaged;
@@ -100,6 +102,9 @@ pub(crate) struct Totals {
     pub is_sealed: bool,
     #[serde(with = "upgrade::added")]
     growth: Growth,
+    /// The last block that it has not read, if it began near the tip.
+    #[serde(with = "upgrade::added_since_0_8")]
+    start: Option<Cursor>,
 }
 
 impl Totals {
@@ -117,6 +122,7 @@ impl Totals {
             records_since: Height::MAX,
             is_sealed: false,
             growth: Growth::default(),
+            start: None,
         }
     }
 
@@ -164,6 +170,7 @@ pub(crate) struct Archive<S> {
     /// What the diaries that have lately grown have. Mates compare just those, each in turn.
     recent_diaries: Cache<DiaryName, Contents>,
     spent: Cache<Tag, Option<Spent>>,
+    checks: Checks,
     pub keyless: Keyless,
     /// The mark at which every key that a mate has been promised is on disk, and the seal.
     pub keys_mark: u64,
@@ -204,6 +211,7 @@ impl<S: Store> Archive<S> {
             shelves: Cache::new(CACHED_CHANNELS),
             recent_diaries: Cache::new(RECENT_DIARIES),
             spent: Cache::new(CACHED_CHANNELS),
+            checks: Checks::new(),
             keyless: Keyless::default(),
             keys_mark: 0,
             grown: Vec::new(),

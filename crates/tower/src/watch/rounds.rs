@@ -29,6 +29,11 @@ pub(super) const MAX_CASES_AT_HAND: usize = 32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Round(pub(super) u64);
 
+impl Round {
+    /// Of the one request that is not the watch's.
+    pub(crate) const OLD_SPENDS: Self = Self(u64::MAX);
+}
+
 #[derive(Clone, Debug)]
 pub enum ChainRequest {
     Survey {
@@ -37,6 +42,8 @@ pub enum ChainRequest {
     },
     /// Each is a package by itself.
     Broadcast(Vec<Transaction>),
+    /// In the blocks up to this one, which the tower has not read.
+    OldSpends(tallyfern_chain::Cursor, Vec<Tag>),
 }
 
 #[derive(Clone, Debug)]
@@ -44,6 +51,8 @@ pub enum ChainAnswer {
     Survey(Survey),
     /// One for each transaction.
     Broadcast(Vec<Result<(), Rejection>>),
+    /// One for each tag.
+    OldSpends(Vec<Option<tallyfern_chain::OldSpend>>),
     /// The cases come up again at the next block.
     Failed,
 }

@@ -17,6 +17,7 @@ mod gates;
 mod grants;
 mod ladders;
 mod late_rungs;
+mod late_starts;
 mod lookups;
 mod pins;
 mod quotas;

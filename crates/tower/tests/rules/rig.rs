@@ -278,6 +278,10 @@ impl Rig {
                 fee_rate: self.ledger.fee_rate(),
                 coins: coins_of.map(|key| self.ledger.coins(&key)),
             }),
+            ChainRequest::OldSpends(through, tags) => self
+                .ledger
+                .old_spends(through, &tags)
+                .map_or(ChainAnswer::Failed, ChainAnswer::OldSpends),
             ChainRequest::Broadcast(txs) => {
                 let submit = |tx| (self.veto)(tx).and_then(|()| self.ledger.submit(tx.clone()));
                 let results: Vec<_> = txs.iter().map(submit).collect();

@@ -142,6 +142,9 @@ impl World {
                 fee_rate,
                 coins: coins_of.map(|key| ledger.coins(&key)),
             }),
+            ChainRequest::OldSpends(through, tags) => ledger
+                .old_spends(through, &tags)
+                .map_or(tower::ChainAnswer::Failed, tower::ChainAnswer::OldSpends),
             ChainRequest::Broadcast(txs) => {
                 tower::ChainAnswer::Broadcast(txs.into_iter().map(|it| ledger.submit(it)).collect())
             }
