@@ -22,7 +22,9 @@ groups:
           action: Start the chain, or check its disk.
 
       - alert: ChainWithoutSlack
-        expr: sum(tallyfern_replica_ready{members="3", role="chain"}) < 3
+        expr: >
+          sum(tallyfern_replica_ready{members="3", role="chain"}) < 3
+          or sum(tallyfern_replica_ready{members="4", role="chain"}) < 4
         for: 1m
         labels: {severity: page}
         annotations:
@@ -86,6 +88,8 @@ groups:
         expr: >
           sum by (relay) (tallyfern_replica_ready{members="3", role!="chain"}) < 3
           or max by (relay) (tallyfern_replicas_in_step{members="3"}) < 3
+          or sum by (relay) (tallyfern_replica_ready{members="4", role!="chain"}) < 4
+          or max by (relay) (tallyfern_replicas_in_step{members="4"}) < 4
         for: 1m
         labels: {severity: page}
         annotations:
@@ -212,7 +216,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} has a damaged store, and has not been able to replace it yet."
-          action: Make sure that both other replicas are up and sound, and restart neither.
+          action: Make sure that all other replicas are up and sound, and restart neither.
 
       - alert: StoreSetAside
         expr: tallyfern_damaged_stores > 0

@@ -115,7 +115,7 @@ impl Status {
                 ),
                 (
                     it.is_damaged && it.replicas > 1,
-                    "has a damaged store, which it replaces once both other replicas are sound",
+                    "has a damaged store, which it replaces once all other replicas are sound",
                 ),
                 (
                     it.is_refilling,

@@ -19,6 +19,7 @@ mod overview;
 mod payment;
 mod places;
 mod quorum;
+mod recovering;
 mod regrouping;
 mod rolling;
 mod search;

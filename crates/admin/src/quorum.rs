@@ -18,6 +18,12 @@ pub struct Membership {
     pub is_damaged: bool,
     pub is_refilling: bool,
     pub replica_away: Option<usize>,
+    /// Its config names four replicas, and it does not know yet that the fourth counts.
+    #[serde(default)]
+    pub is_growing: bool,
+    /// How many moves of its replicas its config has.
+    #[serde(default)]
+    pub moves: u32,
 }
 
 impl Status {
@@ -41,13 +47,15 @@ impl Status {
                 is_damaged: relay.is_damaged,
                 is_refilling: relay.is_refilling,
                 replica_away: relay.replica_away,
+                is_growing: relay.is_growing,
+                moves: relay.moves,
             }),
         }
     }
 }
 
 impl Report {
-    pub(crate) fn membership(&self) -> Option<Membership> {
+    pub fn membership(&self) -> Option<Membership> {
         self.status.as_ref()?.membership()
     }
 
@@ -99,11 +107,17 @@ impl<'a> Quorum<'a> {
         ready.count().min(self.in_step().unwrap_or(0)) as i64 - (self.0.len() / 2 + 1) as i64
     }
 
-    /// Two replicas that wait with no store, and the third, which has one.
-    pub fn lost_stores(self) -> Option<([&'a Report; 2], &'a Report)> {
+    /// The replicas that wait with no store, and the only one that has its own.
+    pub fn lost_stores(self) -> Option<(Vec<&'a Report>, &'a Report)> {
         let (lost, others): (Vec<_>, Vec<_>) = self.0.iter().partition(|it| it.is_empty());
-        let last = others.into_iter().find(|it| it.height() > Some(0))?;
-        Some((lost.try_into().ok()?, last))
+        let [last] = others[..] else { return None };
+        (lost.len() > 1 && last.height() > Some(0)).then_some((lost, last))
+    }
+
+    /// Whether it has four replicas, and its leader counts only three.
+    pub fn is_growing(self) -> bool {
+        let leader = self.leader().and_then(|place| self.0[place].membership());
+        leader.is_some_and(|it| it.is_growing || it.replicas < self.0.len())
     }
 
     /// Those that are silent or wait with no store, if the others are too few to serve.

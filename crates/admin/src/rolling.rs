@@ -27,6 +27,14 @@ impl Network {
         }
     }
 
+    /// The same, but it does not ask these nodes, and so waits for none of them.
+    pub fn without(&self, nodes: &[String]) -> Self {
+        let mut network = self.clone();
+        let relays = network.relays.iter_mut().map(|(_, replicas)| replicas);
+        relays.chain([&mut network.chain]).for_each(|all| all.retain(|it| !nodes.contains(&it.0)));
+        network
+    }
+
     /// Asks until `obstacles` finds none, and otherwise fails with the last ones.
     pub async fn wait_until(
         &self,

@@ -156,6 +156,12 @@ pub struct RelayStatus {
     /// The replica that this one has marked as away. The other two are then a pair.
     #[serde(default)]
     pub replica_away: Option<usize>,
+    /// Its config names four replicas, and it does not know yet that the fourth counts.
+    #[serde(default)]
+    pub is_growing: bool,
+    /// How many moves of its replicas its config has.
+    #[serde(default)]
+    pub moves: u32,
     /// It leads, and serves nobody until it has had the chain's tip.
     #[serde(default)]
     pub awaits_chain: bool,

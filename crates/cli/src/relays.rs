@@ -10,6 +10,7 @@ use tallyfern_wire::RelayId;
 
 use crate::arguments;
 use crate::operator::winding::{self, describe, name};
+use crate::operator::{block_on, recovered};
 use crate::roster::{Cluster, place};
 use crate::terminal::say;
 
@@ -67,6 +68,12 @@ enum Command {
         #[arg(long)]
         force: bool,
     },
+    /// Go on from the only disk that a relay has left. This is for good.
+    Recover {
+        /// Such as relay-1 or 1.
+        #[arg(value_parser = arguments::relay)]
+        relay: u16,
+    },
     /// Stop running a retired or abandoned relay that has nothing left.
     Stop {
         /// Such as relay-1 or 1.
@@ -79,6 +86,11 @@ pub fn run(Options { command, cluster }: &Options) -> anyhow::Result<ExitCode> {
     let mut roster = cluster.roster()?;
     match *command {
         Command::List => return list(&roster).map(|()| ExitCode::SUCCESS),
+        Command::Recover { relay } => {
+            let recovery =
+                roster.recover(RelayId(relay), cluster.patience(), |loss| drop(say(loss)));
+            return Ok(say(recovered(block_on(recovery)?)).map(|()| ExitCode::SUCCESS)?);
+        }
         Command::Add { ref at } => {
             let relay = roster.add(at)?;
             let address = Address::of(roster.coin_key(relay)).context("its key is not valid")?;

@@ -36,7 +36,11 @@ impl Cluster {
     pub fn apply(&self, roster: Roster) -> anyhow::Result<()> {
         let changes = roster.changes();
         drop(roster);
-        wait_for_up(&self.data, changes, Duration::from_secs(self.wait))
+        wait_for_up(&self.data, changes, self.patience())
+    }
+
+    pub fn patience(&self) -> Duration {
+        Duration::from_secs(self.wait)
     }
 }
 

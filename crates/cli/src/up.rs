@@ -57,7 +57,7 @@ pub struct Wishes {
     /// Relays [default: 2]
     #[arg(long)]
     relays: Option<u16>,
-    /// Processes for each relay, 1 or 3 [default: 3]
+    /// Processes for each relay, 1, 3 or 4 [default: 3, or 4 if `deploy` has four named sites]
     #[arg(long)]
     replicas: Option<u8>,
     /// Watchtowers: 4, 5, 8, 9, 10, or 12 or more [default: 4, or 5 if `deploy` has only three sites]
@@ -77,6 +77,10 @@ pub struct Wishes {
 impl Wishes {
     pub fn towers(&self) -> Option<u16> {
         self.towers
+    }
+
+    pub fn replicas(&self) -> Option<u8> {
+        self.replicas
     }
 
     pub fn new_shape(&self) -> anyhow::Result<Shape> {

@@ -69,7 +69,7 @@ impl NodeList {
             (id, nodes.into_iter().map(|it| (it.name, Endpoint::At(it.access))).collect())
         }
         let chain = [vec![self.chain], self.chains_other_replicas].concat();
-        let names = Node::of_chain(chain.len().min(3) as u8).map(|node| node.to_string());
+        let names = Node::of_chain(chain.len().min(4) as u8).map(|node| node.to_string());
         Network {
             chain: names.zip(chain.into_iter().map(Endpoint::At)).collect(),
             former_chain: None,

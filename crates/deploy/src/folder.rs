@@ -218,16 +218,12 @@ pub(crate) fn config(
     Ok(match node {
         Node::Chain(replica) => toml::to_string(&tallyfern_simchain::Config {
             control: plan.control(node).map(|at| at.to_string()),
-            replicas: replica.map(|index| {
-                let all = [0, 1, 2].map(|index| Node::Chain(Some(index)));
-                tallyfern_simchain::Replicas {
-                    index: index.into(),
-                    addresses: all.map(|peer| route(&plan.reach_public(peer))),
-                    raft_addresses: all.map(raft),
-                    key: plan
-                        .chain_key
-                        .unwrap_or_else(|| shape.secret.derive("chain replicas", &[])),
-                }
+            replicas: replica.map(|index| tallyfern_simchain::Replicas {
+                index: index.into(),
+                addresses: shape.chain_nodes().map(|it| route(&plan.reach_public(it))).collect(),
+                raft_addresses: shape.chain_nodes().map(raft).collect(),
+                seats: plan.seats_beside(node),
+                key: plan.chain_key.unwrap_or_else(|| shape.secret.derive("chain replicas", &[])),
             }),
             admin,
             faucet_key: Some(shape.faucet_key().public()),
@@ -245,6 +241,7 @@ pub(crate) fn config(
             replica: replica.into(),
             listen,
             raft_addresses: shape.replicas_of(id).map(raft).collect(),
+            seats: plan.seats_beside(node),
             directory,
             data_dir: data_dir.into(),
             secrets: Some(secrets.into()),

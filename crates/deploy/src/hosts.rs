@@ -83,7 +83,13 @@ impl Hosts {
         let relays = shape.relay_ids().map(|relay| Vec::from_iter(shape.replicas_of(relay)));
         let groups = shape.group_ids().map(|group| Vec::from_iter(shape.towers_of(group)));
         let families = Vec::from_iter(relays.chain(groups));
-        let needed = families.iter().map(Vec::len).max().unwrap_or(0).min(LEAST_SITES);
+        let needed = families
+            .iter()
+            .map(Vec::len)
+            .max()
+            .unwrap_or(0)
+            .min(LEAST_SITES)
+            .max(shape.replicas.into());
         let places = if self.sites.is_empty() { "hosts" } else { "sites" };
         let (mut dealt, mut loads) = (BTreeMap::new(), BTreeMap::<&str, usize>::new());
         let (mut relays, mut groups) = (Vec::new(), Vec::<Vec<String>>::new());
@@ -117,7 +123,10 @@ impl Hosts {
             let host = self.choose(&hosts, |_| 0);
             hosts.push(
                 host.with_context(|| {
-                    format!("3 {places} are needed to keep the chain's replicas apart")
+                    format!(
+                        "{} {places} are needed to keep the chain's replicas apart",
+                        shape.chain_replicas
+                    )
                 })?
                 .clone(),
             );

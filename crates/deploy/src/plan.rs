@@ -1,6 +1,6 @@
 //! A cluster's nodes and their addresses.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 
@@ -32,6 +32,9 @@ pub struct Plan {
     /// Drawn when the chain's only replica gets mates, so that disks which are left from an earlier
     /// try cannot join it. `None` means one that comes from the shape's secret.
     pub chain_key: Option<Secret>,
+    /// By name, how often each replica has been moved to another machine.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub seats: BTreeMap<String, u32>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,7 +45,7 @@ pub struct Addresses {
     pub public: SocketAddr,
     /// A replica's Raft port. The chain's only replica has its control port here.
     pub private: Option<SocketAddr>,
-    /// Only for one of three replicas of the chain, outside a deployment.
+    /// Only for one of several replicas of the chain, outside a deployment.
     pub control: Option<SocketAddr>,
     /// Only in a deployment. Elsewhere a node takes a free port.
     pub admin: Option<SocketAddr>,
@@ -57,12 +60,24 @@ impl Plan {
             let control = matches!(node, Node::Chain(Some(_))).then(&mut any).transpose()?;
             addresses.push(Addresses { host: None, public: any()?, private, control, admin: None });
         }
-        Ok(Self { version: PLAN_VERSION, shape, addresses, changes: Vec::new(), chain_key: None })
+        Ok(Self::unchanged(shape, addresses))
     }
 
     pub fn for_hosts(shape: Shape, hosts: &Hosts) -> anyhow::Result<Self> {
         let addresses = hosts.place(&shape)?;
-        Ok(Self { version: PLAN_VERSION, shape, addresses, changes: Vec::new(), chain_key: None })
+        Ok(Self::unchanged(shape, addresses))
+    }
+
+    fn unchanged(shape: Shape, addresses: Vec<Addresses>) -> Self {
+        let (changes, chain_key, seats) = Default::default();
+        Self { version: PLAN_VERSION, shape, addresses, changes, chain_key, seats }
+    }
+
+    /// Of the replica and its mates, by index. It is empty if none has moved.
+    pub(crate) fn seats_beside(&self, replica: Node) -> Vec<u32> {
+        let seat = |it: Node| self.seats.get(&it.to_string()).copied().unwrap_or(0);
+        let seats = Vec::from_iter(self.shape.family_of(replica).into_iter().map(seat));
+        if seats.iter().any(|&it| it > 0) { seats } else { Vec::new() }
     }
 
     /// Lets a run on several machines ask each node for its status. Its chain keeps the control port.
@@ -89,7 +104,7 @@ impl Plan {
         ensure!(self.version == PLAN_VERSION, "version {} is not supported", self.version);
         let Shape { relays, replicas, towers, tower_groups: groups, .. } = &self.shape;
         let chain = usize::from(self.shape.chain_replicas);
-        ensure!([1, 3].contains(&chain), "`chain_replicas` must be 1 or 3");
+        ensure!([1, 3, 4].contains(&chain), "`chain_replicas` must be 1, 3 or 4");
         let count = chain + usize::from(*towers) + usize::from(*relays) * usize::from(*replicas);
         let fits = |(node, at): (&Node, &Addresses)| {
             at.private.is_some() != matches!(node, Node::Tower(_))

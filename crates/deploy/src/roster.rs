@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -288,6 +289,23 @@ impl Roster {
     /// Says why `relay` cannot go on to `stage`. False if it is there already.
     pub fn check_step(&self, relay: RelayId, stage: Stage) -> anyhow::Result<bool> {
         self.plan.check_step(relay, stage)
+    }
+
+    /// Goes on from the only store that `relay` has left. `tell` hears what that may lack.
+    pub async fn recover(
+        &self,
+        relay: RelayId,
+        patience: Duration,
+        tell: impl Fn(String),
+    ) -> anyhow::Result<bool> {
+        ensure!(relay.0 < self.plan.shape.relays, "the cluster has no {relay}");
+        let go_on = |loss, name: &str| {
+            tell(loss);
+            let node = self.plan.shape.replicas_of(relay).find(|it| it.to_string() == name);
+            let data = self.folder.data(node.expect("it is one of them"));
+            Ok(File::create(data.join(crate::GO_ON_FILE)).map(drop)?)
+        };
+        self.network().recover(&relay.to_string(), patience, go_on).await
     }
 
     /// Finishes a change that was cut short between its two files.

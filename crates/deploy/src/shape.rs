@@ -26,7 +26,7 @@ pub struct Shape {
     pub relays: u16,
     pub replicas: u8,
     pub towers: u16,
-    /// 1 or 3.
+    /// 1, 3 or 4.
     #[serde(default = "one", skip_serializing_if = "is_one")]
     pub chain_replicas: u8,
     pub block_ms: u64,

@@ -35,8 +35,11 @@ pub struct Config {
     pub replica: usize,
     /// `host:port` for phones and other relays.
     pub listen: String,
-    /// `host:port` of each replica's log: three, or one for development.
+    /// `host:port` of each replica's log: three or four, or one for development.
     pub raft_addresses: Vec<String>,
+    /// By index, how often each replica has been moved. Mates link only if they agree on that.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub seats: Vec<u32>,
     /// The signed directory file.
     pub directory: PathBuf,
     pub data_dir: PathBuf,
@@ -179,6 +182,7 @@ impl Config {
         tallyfern_replica::Config {
             index: self.replica,
             addresses: self.raft_addresses.clone(),
+            seats: self.seats.clone(),
             data_dir: self.data_dir.clone(),
             key: settings.seed.derive("replica key", &[]),
         }

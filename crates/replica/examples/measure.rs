@@ -45,7 +45,10 @@ async fn start_group(folder: &Path) -> Result<Vec<Member>> {
     let (key, mut members) = (Secret::random(), Vec::new());
     for index in 0..3 {
         let data_dir = folder.join(index.to_string());
-        members.push(start(Config { index, addresses: addresses.clone(), data_dir, key }).await?);
+        members.push(
+            start(Config { index, addresses: addresses.clone(), seats: Vec::new(), data_dir, key })
+                .await?,
+        );
     }
     Ok(members)
 }

@@ -41,6 +41,8 @@ pub struct Config {
     pub index: usize,
     /// The Raft address of each replica: 1 or 3.
     pub addresses: Vec<String>,
+    /// By index, how often each has been moved to another machine. Missing ones are 0.
+    pub seats: Vec<u32>,
     pub data_dir: PathBuf,
     /// Shared by the group.
     pub key: Secret,

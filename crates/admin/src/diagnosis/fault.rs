@@ -77,6 +77,12 @@ impl Fault {
         let name = subjects.first()?;
         match (self, is_deployed) {
             (Self::SiteDown, _) => Some(format!("deploy replace-site {name}")),
+            (Self::StoresLost | Self::StoresMayBeLost, true) => {
+                Some(format!("deploy recover {name}"))
+            }
+            (Self::StoresLost | Self::StoresMayBeLost, false) => {
+                Some(format!("relays recover {name}"))
+            }
             (Self::OldDisks, true) => Some(format!("deploy abandon {name} --key ~/signing.key")),
             (Self::OldDisks, false) => Some(format!("relays abandon {name}")),
             (Self::ShortOfFunds | Self::Rejecting, true) => {
@@ -170,15 +176,15 @@ impl Fault {
             ),
             Self::StoresLost => (
                 "They wait, as the one store that is left may lack the last commits. Their users are not served.",
-                "Keep the disk of the replica that has the only copy. If either lost store can be put back, do that. \
-                 Otherwise make an empty file `go-on` in the data folder of one of the two. That is for good, and can lose payments that were saved just before. \
-                 If that copy is lost too, use `abandon --force`, which closes all the relay's channels.",
+                "Keep the disk of the replica that has the only copy. If a lost store can be put back, do that. \
+                 If that copy is lost too, only `abandon --force` is left, which closes all the relay's channels. \
+                 Otherwise go on from that copy, which is for good, and can lose payments that were saved just before.",
             ),
             Self::StoresMayBeLost => (
                 "If their disks are sound, nothing is lost.",
-                "Only if those disks are gone for good, start those replicas on empty disks, and keep every disk that is left. \
-                 Then make an empty file `go-on` in the data folder of one emptied replica, which can lose payments that were saved just before. \
-                 If no disk of a relay is left, use `abandon --force`, which closes all its channels. Both are for good.",
+                "If no disk of a relay is left, only `abandon --force` frees its phones, by closing all its channels. \
+                 If those disks alone are gone for good, give their replicas empty ones, and go on from what is left. \
+                 That is for good, and can lose payments that were saved just before.",
             ),
             Self::ForeignDisk => (
                 "Its disk is from another network, replica or upgrade, so it does not run. Its host is up.",

@@ -161,21 +161,21 @@ fn of_lost_stores<'a>(overview: &'a Overview, found: &mut Diagnosis) -> Vec<&'a 
     for relay in overview.relays.iter().filter(|it| it.replicas.len() > 1) {
         if let unseen @ [_, ..] = &Quorum(&relay.replicas).unseen_stores()[..] {
             let names = Vec::from_iter(unseen.iter().map(|it| &*it.node)).join(", ");
-            found.add(Fault::StoresMayBeLost, format!("{} lacks the stores of {names}", relay.id));
+            let problem = format!("{} lacks the stores of {names}", relay.id);
+            found.add_about(&relay.id.to_string(), Fault::StoresMayBeLost, problem);
         }
     }
-    for replicas in overview.relays.iter().map(|it| &it.replicas).chain([&overview.chain_replicas])
-    {
-        if let Some(([one, other], last)) = Quorum(replicas).lost_stores() {
-            let problem = format!(
-                "{} and {} have lost their stores, and {} has the only copy",
-                one.node, other.node, last.node
-            );
-            found.add(Fault::StoresLost, problem);
-            for Report { node, .. } in [one, other]
-                .into_iter()
-                .filter(|it| it.membership().is_some_and(|own| own.is_refilling))
-            {
+    for (name, replicas) in overview.replicated() {
+        if Quorum(replicas).is_growing() {
+            found.add(Fault::OutOfDate, format!("{name} has yet to count its fourth replica"));
+        }
+        if let Some((lost, last)) = Quorum(replicas).lost_stores() {
+            let names = Vec::from_iter(lost.iter().map(|it| &*it.node)).join(" and ");
+            let problem =
+                format!("{names} have lost their stores, and {} has the only copy", last.node);
+            found.add_about(&name, Fault::StoresLost, problem);
+            let is_refilling = |it: &&Report| it.membership().is_some_and(|own| own.is_refilling);
+            for Report { node, .. } in lost.into_iter().filter(is_refilling) {
                 found.add(Fault::StoresLost, format!("{node} has set a damaged store aside"));
             }
             explained.extend(replicas.iter().map(|it| &it.node));

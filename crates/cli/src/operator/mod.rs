@@ -38,6 +38,14 @@ pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Res
     process::runtime(NonZeroUsize::MIN)?.block_on(work)
 }
 
+/// What `recover` says in the end.
+pub fn recovered(has_gone_on: bool) -> &'static str {
+    match has_gone_on {
+        true => "It serves again. Check `tallyfern status` once its phones have woken.",
+        false => "It serves without that, so nothing was given up.",
+    }
+}
+
 /// Columns as wide as their widest cell.
 fn table(rows: impl IntoIterator<Item = Vec<String>>) -> String {
     let rows: Vec<_> = rows.into_iter().collect();

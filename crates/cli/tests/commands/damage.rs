@@ -121,8 +121,8 @@ fn an_only_replica_reports_its_damage_and_keeps_its_store() {
 
 fn start_in_vain(shell: &Rehearsal, nodes: &[String; 2]) {
     shell.feed(&format!("deploy start {} --wait 3", nodes.join(" ")), "").unwrap_err();
-    wait_for_status(shell, &["has the only copy", "`go-on`"]);
-    shell.fails(&format!("deploy start {} --wait 1", nodes.join(" ")), 1, "`go-on`");
+    wait_for_status(shell, &["has the only copy", "deploy recover relay-0"]);
+    shell.fails(&format!("deploy start {} --wait 1", nodes.join(" ")), 1, "deploy recover relay-0");
 }
 
 /// Stops both followers of relay 0, which `lose` starts again. They must wait for their operator,
@@ -134,7 +134,10 @@ fn lose_two_stores(lose: impl FnOnce(&Rehearsal, &[String; 2])) {
     let leader = leader(&shell);
     let nodes = [1, 2].map(|place| format!("relay-0.{}", (leader + place) % 3));
     shell.ok(&format!("deploy stop {} --force", nodes.join(" ")));
-    wait_for_status(&shell, &["relay-0 lacks the stores of", "`go-on`", "`abandon --force`"]);
+    wait_for_status(
+        &shell,
+        &["relay-0 lacks the stores of", "deploy recover relay-0", "`abandon --force`"],
+    );
     lose(&shell, &nodes);
     shell.fails("wallet sync -w alice --wait 3", 1, "did not finish");
     let marker = data_dir(&shell, &nodes[0]).join("go-on");
@@ -163,4 +166,20 @@ fn with_two_stores_emptied_the_relay_waits_until_its_operator_goes_on_from_the_t
         nodes.iter().for_each(|node| fs::remove_dir_all(data_dir(shell, node)).unwrap());
         start_in_vain(shell, nodes);
     });
+}
+
+#[test]
+fn the_advised_recover_starts_two_emptied_replicas_and_goes_on_from_the_third() {
+    let shell = Rehearsal::start("--block-ms 200");
+    let bob = shell.alice_and_bob();
+    shell.ok(&format!("wallet pay -w alice {bob} 2500"));
+    assert!(shell.ok("deploy recover relay-0").contains("nothing was given up"));
+    shell.fails("deploy recover relay-0.1", 1, "name a relay");
+    let leader = leader(&shell);
+    let nodes = [1, 2].map(|place| format!("relay-0.{}", (leader + place) % 3));
+    shell.ok(&format!("deploy stop {} --force", nodes.join(" ")));
+    nodes.iter().for_each(|node| fs::remove_dir_all(data_dir(&shell, node)).unwrap());
+    let said = shell.ok("deploy recover relay-0");
+    assert!(said.contains(&format!("relay-0.{leader} has the only store")), "{said}");
+    shell.sync_until("bob", |it| it["spendable"] == 1_002_500);
 }

@@ -278,7 +278,7 @@ impl Running {
         Self::new(child.stdout.take().unwrap(), child)
     }
 
-    fn new(output: impl Read + Send + 'static, child: Child) -> Self {
+    pub fn new(output: impl Read + Send + 'static, child: Child) -> Self {
         Self { child, lines: BufReader::new(Box::new(output) as Box<_>).lines() }
     }
 

@@ -111,7 +111,11 @@ fn with_two_stores_lost_the_last_copy_is_guarded_and_the_way_out_is_named() {
     let first = &diagnosis.findings()[0];
     let lost = "relay-0.1 and relay-0.2 have lost their stores, and relay-0.0 has the only copy";
     assert_eq!(first.problems, [lost]);
-    assert!(["Keep the disk", "`go-on`", "for good"].iter().all(|it| first.action.contains(it)));
+    assert!(
+        ["Keep the disk", "recover relay-0`", "for good"]
+            .iter()
+            .all(|it| first.action.contains(it))
+    );
     assert!(nodes.problems().iter().all(|it| !it.starts_with("relay-0.0")));
 }
 

@@ -208,6 +208,8 @@ fn replica(id: RelayId, at: usize) -> Role {
         is_damaged: false,
         is_refilling: false,
         replica_away: None,
+        is_growing: false,
+        moves: 0,
         awaits_chain: false,
         is_cut_off_from_chain: false,
         mates_unreached: Vec::new(),

@@ -37,6 +37,7 @@ impl Operation<'_> {
         self.wait_for_directory(&Vec::from_iter(towers)).await?;
         self.launch(&replicas).await?;
         self.wait_for_directory(&nodes).await?;
+        self.introduce_new_replicas(&nodes).await?;
         if !unreached.is_empty() {
             self.publish_if_all_have_it().await?;
             anyhow::bail!(
@@ -48,6 +49,7 @@ impl Operation<'_> {
         }
         let settled = self.settle(&nodes).await;
         if is_whole && settled.is_ok() {
+            self.wait_until_all_count().await?;
             self.wait_for_trunks().await?;
             deployment.publish()?;
         } else if is_whole {

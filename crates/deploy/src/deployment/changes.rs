@@ -97,7 +97,9 @@ impl Deployment {
     pub fn add_relay(&mut self, wanted: &[String], key: &SignKey) -> anyhow::Result<RelayId> {
         let (relay, replicas) = (RelayId(self.shape().relays), usize::from(self.shape().replicas));
         check_count("relays", relay.0 + 1, MAX_RELAYS)?;
-        ensure!([0, replicas].contains(&wanted.len()), "name {replicas} hosts, or none");
+        // A command for three replicas still works for four.
+        let counts = [0, replicas.min(3), replicas];
+        ensure!(counts.contains(&wanted.len()), "name {replicas} hosts, or none");
         let hosts_of =
             |relay| self.shape().replicas_of(relay).map(|it| self.host(it).to_owned()).collect();
         let (relays, mut hosts) =
@@ -115,7 +117,7 @@ impl Deployment {
 
     /// The only replica becomes the first of three, at its address and with its data.
     pub fn replicate_chain(&mut self, wanted: &[String], key: &SignKey) -> anyhow::Result<()> {
-        ensure!(self.shape().chain_replicas == 1, "the chain has three replicas already");
+        ensure!(self.shape().chain_replicas == 1, "the chain has three replicas already, or more");
         ensure!([0, 2].contains(&wanted.len()), "name 2 hosts, or none");
         let mut hosts = vec![self.host(Node::Chain(None)).to_owned()];
         for place in 0..2 {
@@ -150,7 +152,7 @@ impl Deployment {
 
     /// By default, the one with the fewest nodes whose site has none of `family` yet.
     /// `relays` is for a [`Lineup`], and empty for the chain.
-    fn choose_host(
+    pub(super) fn choose_host(
         &self,
         wanted: Option<&String>,
         taken: &[String],

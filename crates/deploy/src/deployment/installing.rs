@@ -62,7 +62,7 @@ impl Deployment {
         shell: &Shell,
     ) -> anyhow::Result<()> {
         let [recorded] = shell.read(host, self.root(), [HOST_NAME])?;
-        // With no record, a replica or the chain tells: only towers move.
+        // With no record, a replica or the chain tells: a release that moves those keeps a record.
         let stays =
             |node: &Node| !matches!(node, Node::Tower(_)) && units.contains(&unit_name(*node));
         let owner = match recorded.trim() {

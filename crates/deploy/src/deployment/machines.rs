@@ -119,6 +119,12 @@ impl Hosting {
             + u16::from(self.hosts().site_count() < WITNESSED_GROUP_TOWERS.into())
     }
 
+    /// For an operator who has named no number. Hosts with no named sites may all fail together.
+    pub fn usual_replicas(&self) -> u8 {
+        let hosts = self.hosts();
+        if !hosts.sites.is_empty() && hosts.site_count() >= 4 { 4 } else { 3 }
+    }
+
     pub(super) fn check(&self) -> anyhow::Result<()> {
         self.hosts().check()?;
         for (place, machine) in self.machines.iter().enumerate() {

@@ -23,6 +23,7 @@ mod receipts;
 mod rehearsal;
 mod remote;
 mod replacing;
+mod replicas;
 mod rotation;
 mod running;
 mod sealed;

@@ -87,6 +87,12 @@ impl Shell {
         self.run(host, &format!("systemctl {verb} {}", unit_name(node)), Stdio::null()).map(drop)
     }
 
+    /// An empty one. It follows no link that a node may have planted.
+    pub(super) fn make_file(&self, host: &str, path: &Path) -> anyhow::Result<()> {
+        let script = format!("set -eC; [ -e {0} ] || : > {0}", path.display());
+        self.run(host, &script, Stdio::null()).map(drop)
+    }
+
     /// The names of the host's units. They do not name their network, so another's are an error.
     pub(super) fn units(&self, host: &str, root: &str) -> anyhow::Result<Vec<String>> {
         let script = "grep -Hs ^ExecStart= /etc/systemd/system/tallyfern-*.service || true";

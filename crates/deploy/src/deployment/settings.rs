@@ -77,7 +77,7 @@ impl Deployment {
         for (key, value) in own {
             let is_free = config.insert(key.clone(), value).is_none() || key == PLANNED_SETTING;
             ensure!(
-                is_free && !["control", "replicas", "seed"].contains(&&*key),
+                is_free && !["control", "replicas", "seats", "seed"].contains(&&*key),
                 "{}: `{key}` cannot be set",
                 path.display()
             );

@@ -129,7 +129,9 @@ impl Cluster {
             let is_away = |other| self.absences.get(&other).is_some_and(|it| it.is_marked);
             let is_heard =
                 |&other: &Node| self.can_talk(node, other) || other != node && is_away(other);
-            !group.iter().flatten().all(is_heard)
+            // One of four needs only two others. It is held to that even if they have lost their stores.
+            let unheard = group.iter().flatten().filter(|it| !is_heard(it)).count();
+            unheard > usize::from(group.as_ref().is_some_and(|it| it.len() == 4))
         });
         self.recovering = recovering;
         let mut absences = std::mem::take(&mut self.absences);

@@ -1,6 +1,7 @@
 //! Named, seeded scripts, each with figures of its own and targets for them. See `docs/scenarios.md`.
 
 mod bad_links;
+mod blackout;
 mod breach;
 mod bursts;
 mod draft;
@@ -99,6 +100,8 @@ pub enum Name {
     Pair,
     /// Each of three sites loses its power and its disks, and one more node restarts meanwhile.
     SiteLost,
+    /// Four sites have a blackout, restarts beside a silent site, and two emptied disks.
+    Blackout,
     /// A relay with 50,000 channels and 300,000 held payments restarts, and then loses its leader.
     Restart,
     /// A whole relay is dead for a minute.
@@ -267,6 +270,7 @@ impl Options {
             Name::Amnesiac => failover::amnesiac(self),
             Name::Pair => failover::pair(self),
             Name::SiteLost => sites::lost(self),
+            Name::Blackout => blackout::with_four_sites(self),
             Name::Restart => failover::restart(self),
             Name::Outage => outage::for_a_minute(self),
             Name::OutagePastExpiry => outage::past_expiry(self),

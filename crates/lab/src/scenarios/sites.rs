@@ -51,7 +51,7 @@ pub(super) fn lost(options: &Options) -> anyhow::Result<Scenario> {
 }
 
 /// At every relay, phones wake to a payment from the next one.
-fn wakers(draft: &mut Draft, t: Millis) -> Vec<Probe> {
+pub(super) fn wakers(draft: &mut Draft, t: Millis) -> Vec<Probe> {
     let relays = draft.world.relays;
     let at = |relay| {
         draft.wakers(RelayId((relay + 1) % relays), RelayId(relay), every(200, t - 200..t + 3000))

@@ -36,7 +36,7 @@ pub struct World {
     /// Processes for each relay: 1 or 3.
     pub replicas: u8,
     pub towers: u16,
-    /// Processes for the chain: 1 or 3.
+    /// Processes for the chain: 1, 3 or 4.
     #[serde(default = "one")]
     pub chain_replicas: u8,
     /// How many places the servers lie in.
@@ -191,8 +191,8 @@ impl World {
         within("phones", self.phones, 1..=MAX_PHONES)?;
         within("relays", self.relays, 1..=MAX_RELAYS)?;
         for (key, count) in [("replicas", self.replicas), ("chain_replicas", self.chain_replicas)] {
-            if ![1, 3].contains(&count) {
-                return Err(format!("`{key}` is {count}, but must be 1 or 3"));
+            if ![1, 3, 4].contains(&count) {
+                return Err(format!("`{key}` is {count}, but must be 1, 3 or 4"));
             }
         }
         within("towers", self.towers, 1..=MAX_TOWERS)?;

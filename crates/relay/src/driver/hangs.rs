@@ -53,7 +53,8 @@ mod tests {
     async fn links_end_with_the_term_though_nobody_reads_the_replicas_events() {
         let folder = tempfile::tempdir().unwrap();
         let (addresses, data_dir) = (vec!["127.0.0.1:0".into()], folder.path().join("store"));
-        let config = Config { index: 0, addresses, data_dir, key: Secret::random() };
+        let config =
+            Config { index: 0, addresses, seats: Vec::new(), data_dir, key: Secret::random() };
         let (replica, mut events) = Replica::start(config).await.unwrap();
         let Some(Event::Leading { term, .. }) = events.recv().await else { panic!("no leader") };
         let ((relay, mut unread), (phone, mut heard)) = (Switchboard::new(), Switchboard::new());

@@ -89,7 +89,13 @@ mod tests {
             return println!("it has started again");
         } else if let Some(folder) = env::var_os(FOLDER_VARIABLE) {
             let (addresses, key) = (vec![String::new(); 3], Secret([0; 32]));
-            let config = replica::Config { index: 0, addresses, data_dir: folder.into(), key };
+            let config = replica::Config {
+                index: 0,
+                addresses,
+                seats: Vec::new(),
+                data_dir: folder.into(),
+                key,
+            };
             let restart = Restart { config, drain_log: || () };
             return restart.if_damaged(&Error::Damaged("a table".into())).unwrap();
         }

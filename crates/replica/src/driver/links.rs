@@ -54,8 +54,10 @@ pub(super) struct Links {
 }
 
 /// Names the version of the messages too, so that releases which differ in it never connect.
+/// And it names the seat, so that a machine whose replica has moved is no second voter.
 fn link_key(config: &Config, index: usize) -> DhKey {
-    DhKey::new(config.key.derive("replica link key, version 4", &[&[index as u8]]))
+    let seat = config.seats.get(index).copied().unwrap_or(0).to_le_bytes();
+    DhKey::new(config.key.derive("replica link key, version 5", &[&[index as u8], &seat]))
 }
 
 /// By this machine's clock: the days since 1970, in UTC.

@@ -18,7 +18,7 @@ const STANDS_AFTER_TICKS: usize = 5 * ELECTION_TICKS;
 
 pub(super) struct Damage {
     /// Since the last query.
-    answers: [Option<Status>; 3],
+    answers: [Option<Status>; super::MAX_REPLICAS],
     /// What had been applied at the last two multiples of `LAG_TICKS`.
     applied: [Position; 2],
     noted_tick: u64,
@@ -63,7 +63,7 @@ impl Machine {
         if self.ticks.is_multiple_of(LAG_TICKS) {
             damage.applied = [damage.applied[1], self.node.store().applied()];
         }
-        self.others().for_each(|peer| self.send(peer, Body::Query));
+        self.others().for_each(|peer| self.send(peer, Body::Query(0)));
     }
 
     /// A word that was sent before the damage, or on an earlier link, may be that of a run which has

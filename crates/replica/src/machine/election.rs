@@ -27,7 +27,7 @@ impl Machine {
     pub(super) fn tick_raft(&mut self) {
         let is_syncing = self.last_sync().is_some();
         let write_ticks = self.write_ticks();
-        let defers = self.defers_to_sound_replicas();
+        let (may_stand, defers) = (self.may_stand(), self.defers_to_sound_replicas());
         let stretch = self.peers.iter().map(|it| it.distance.stretch(self.ticks)).fold(1, u64::max);
         let counts = self.ticks.is_multiple_of(stretch);
         if !is_syncing && counts {
@@ -54,7 +54,7 @@ impl Machine {
             }
             // Time spent on its own disk is not the silence of others.
             _ if is_syncing || !counts => {}
-            _ if self.recovery.is_some() => raft.election_elapsed += 1,
+            _ if !may_stand => raft.election_elapsed += 1,
             StateRole::Follower if defers => raft.election_elapsed += 1,
             // Each vote takes an fsync, so slow disks need a longer wait than the usual one.
             StateRole::Candidate if !self.ticks.is_multiple_of(self.patience * stretch) => {}

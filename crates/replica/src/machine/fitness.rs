@@ -42,6 +42,7 @@ pub enum Cause {
     OldDirectory,
     Damage,
     NoChain,
+    Distance,
     SlowChain,
     SlowDisk,
     BusyMachine,
@@ -62,6 +63,7 @@ impl fmt::Display for Cause {
             Self::OldDirectory => "it could not take the latest directory",
             Self::Damage => "its store was damaged",
             Self::NoChain => "the chain did not answer it",
+            Self::Distance => "it was far from the other replicas",
             Self::SlowChain => "the chain was slow to answer it",
             Self::SlowDisk => "its disk was slow",
             Self::BusyMachine => "its machine was short of CPU",
@@ -77,24 +79,46 @@ pub(super) struct Fitness {
     pub is_sound: bool,
     /// It has lately handed over for a trouble of its own.
     pub is_resting: bool,
+    /// Its config names four, and it has heard them all.
+    pub is_settled_among_four: bool,
     pub disk_ms: u32,
+    /// The round trip to a majority, if it knows that.
+    pub majority_ms: Option<u32>,
     pub vitals: Vitals,
     /// On a leader that is handing over.
     pub leaves_for: Option<Cause>,
 }
 
+/// What a commit waits for at the followers' disks, by those that are neither leader nor heir.
+#[derive(Clone, Copy)]
+pub(super) struct Rest {
+    at_least_ms: u32,
+    at_most_ms: u32,
+}
+
+impl Rest {
+    /// Of one replica in a group of three, and of two in a group of four.
+    pub fn of(mut disks_ms: impl Iterator<Item = u32>) -> Self {
+        let [one, other] = [(); 2].map(|()| disks_ms.next().unwrap_or(0));
+        Self { at_least_ms: one.min(other), at_most_ms: one.max(other) }
+    }
+}
+
 impl Fitness {
-    /// What work would wait for under this leader. A commit needs its disk and one other.
-    pub fn wait_ms(&self, other_disks_ms: [u32; 2]) -> u32 {
-        let [one, other] = other_disks_ms;
-        self.disk_ms.max(one.min(other)).saturating_add(self.vitals.chain_ms)
+    /// What work would wait for under this leader. A commit needs its disk and half of the others.
+    pub fn wait_ms(&self, rival: &Self, rest: Rest) -> u32 {
+        let followers_ms = rival.disk_ms.clamp(rest.at_least_ms, rest.at_most_ms);
+        let travel_ms = self.majority_ms.or(rival.majority_ms).unwrap_or(0);
+        self.disk_ms
+            .max(followers_ms)
+            .saturating_add(self.vitals.chain_ms)
+            .saturating_add(travel_ms)
     }
 
     /// Why `heir` should lead in this one's place, if it should.
-    pub fn yields_to(&self, heir: &Self, is_earlier: bool, third_disk_ms: u32) -> Option<Cause> {
+    pub fn yields_to(&self, heir: &Self, is_earlier: bool, rest: Rest) -> Option<Cause> {
         let (own, theirs) = (self.vitals, heir.vitals);
-        let own_ms = self.wait_ms([heir.disk_ms, third_disk_ms]);
-        let their_ms = heir.wait_ms([self.disk_ms, third_disk_ms]);
+        let (own_ms, their_ms) = (self.wait_ms(heir, rest), heir.wait_ms(self, rest));
         let is_slower = own_ms >= SLOW_MS && own_ms / WAIT_RATIO > their_ms;
         let lacks_chain = |it: Vitals| it.chain_ms >= Vitals::NO_ANSWER_MS;
         let is_as_quick = their_ms <= own_ms.saturating_add(ALIKE_MS);
@@ -108,6 +132,10 @@ impl Fitness {
             (Cause::OldDirectory, own.is_outdated),
             (Cause::Damage, !self.is_sound),
             (Cause::NoChain, lacks_chain(own) && theirs.chain_ms < USABLE_CHAIN_MS),
+            (
+                Cause::Distance,
+                is_slower && self.majority_ms >= Some(SLOW_MS) && heir.majority_ms == Some(0),
+            ),
             (Cause::SlowChain, is_slower && own.chain_ms > self.disk_ms),
             (Cause::SlowDisk, is_slower),
             (

@@ -1,23 +1,25 @@
-//! Sparing the third replica most rounds.
+//! Sparing one follower most rounds.
 //!
-//! A commit needs the leader and one follower. While that one keeps up, the other's messages wait
-//! for the next heartbeat, and cost it one fsync together. A network could delay them as much.
+//! A commit needs all followers but one. While those keep up, the last one's messages wait for the
+//! next heartbeat, and cost it one fsync together. A network could delay them as much.
 //!
-//! The one that acknowledges sooner should get every round. So every 2 s both get them all for a
-//! short contest, in which each round is a race.
+//! Those that acknowledge sooner should get every round. So every 2 s all get them all for a short
+//! contest, in which each round is a race.
 
 use raft::{ProgressState, StateRole};
 
-use super::{Frame, Machine, raft_id};
+use super::{Frame, MAX_REPLICAS, Machine, raft_id};
 
-/// For how long both followers get every round after the first one has been late.
+/// For how long all followers get every round after a needed one has been late.
 const WARY_TICKS: u64 = 40;
 const CONTEST_EVERY_TICKS: u64 = 40;
-/// A contest ends when the score is this far from 0. A race that the higher index wins adds 1.
-const DECISIVE_SCORE: i8 = 6;
-/// One that the lower index wins takes off this much. Of two that are alike it is the better one,
-/// as it is the first to stand for election, and needs the longer log to win.
-const LOWER_INDEX_WINS: i8 = 3;
+/// A contest ends when one follower has this many points more than any other. A lost race gives 1.
+const DECISIVE_POINTS: u8 = 6;
+/// It gives the highest index this many. Of those that are alike the lower are the better, as they
+/// are the first to stand for election, and need the longer log to win.
+const HIGHEST_INDEX_POINTS: u8 = 3;
+/// Two that are alike need never differ by much.
+const MOST_POINTS: u8 = 60;
 
 #[derive(Default)]
 pub(super) struct Spare {
@@ -26,37 +28,39 @@ pub(super) struct Spare {
     wary_until_tick: u64,
     /// The end of the log at the last tick.
     last_index: u64,
-    prefers_higher_index: bool,
+    /// Among the followers, from the highest index down: the loser of the last contest.
+    place: usize,
     contest: Option<Contest>,
 }
 
 struct Contest {
-    score: i8,
+    /// By place.
+    points: [u8; MAX_REPLICAS - 1],
     /// The end of the log at the last poll.
     last_index: u64,
-    /// An entry that went to both at once, and that neither has acknowledged.
+    /// An entry that went to all at once, and that has yet to commit.
     race: Option<u64>,
 }
 
 impl Machine {
-    /// The one that gets every round, and the other.
-    fn followers(&self) -> Option<[(usize, &raft::Progress); 2]> {
-        let [lower, higher] = self.followers_by_index()?;
-        Some(if self.spare.prefers_higher_index { [higher, lower] } else { [lower, higher] })
+    /// How much each has of the log, by place. `None` unless it leads, and all take the log as it grows.
+    fn followers(&self) -> Option<impl Iterator<Item = (usize, u64)> + Clone> {
+        let raft = &self.node.raft;
+        let voters = self.voting_others().last().filter(|_| raft.state == StateRole::Leader)?;
+        let peers = (0..=voters).rev().filter(|&peer| peer != self.index);
+        let progresses = peers.filter_map(|peer| Some((peer, raft.prs().get(raft_id(peer))?)));
+        let are_in_step = progresses.clone().all(|(_, it)| it.state == ProgressState::Replicate);
+        are_in_step.then(|| progresses.map(|(peer, it)| (peer, it.matched)))
     }
 
-    fn followers_by_index(&self) -> Option<[(usize, &raft::Progress); 2]> {
-        let raft = &self.node.raft;
-        let mut followers = self.others().filter_map(|peer| {
-            let progress = raft.prs().get(raft_id(peer))?;
-            (raft.state == StateRole::Leader && progress.state == ProgressState::Replicate)
-                .then_some((peer, progress))
-        });
-        Some([followers.next()?, followers.next()?])
+    fn spared(&self) -> Option<usize> {
+        Some(self.followers()?.nth(self.spare.place)?.0)
     }
 
     pub(super) fn tick_spare(&mut self) {
-        if self.followers().is_none_or(|[(_, first), _]| first.matched < self.spare.last_index) {
+        let (spared, last_index) = (self.spared(), self.spare.last_index);
+        let is_late = |(peer, matched)| Some(peer) != spared && matched < last_index;
+        if self.followers().is_none_or(|mut all| all.any(is_late)) {
             self.spare.wary_until_tick = self.ticks + WARY_TICKS;
         }
         self.spare.last_index = self.node.raft.raft_log.last_index();
@@ -64,8 +68,8 @@ impl Machine {
         if self.followers().is_none() {
             self.spare.contest = None;
         } else if self.ticks.is_multiple_of(CONTEST_EVERY_TICKS) {
-            let last_index = self.spare.last_index;
-            self.spare.contest.get_or_insert(Contest { score: 0, last_index, race: None });
+            let (points, last_index) = (Default::default(), self.spare.last_index);
+            self.spare.contest.get_or_insert(Contest { points, last_index, race: None });
         }
     }
 
@@ -77,20 +81,27 @@ impl Machine {
         }
     }
 
+    /// The place of the last follower, once all the others have the race's entry.
+    fn loser(&self) -> Option<usize> {
+        let (race, followers) = (self.spare.contest.as_ref()?.race?, self.followers()?);
+        let is_over = followers.clone().filter(|&(_, matched)| matched < race).count() <= 1;
+        let last = followers.enumerate().min_by_key(|&(_, (_, matched))| matched);
+        last.filter(|_| is_over).map(|(place, _)| place)
+    }
+
     pub(super) fn judge_race(&mut self) {
-        let Some(followers) = self.followers_by_index() else { return };
-        let [lower, higher] = followers.map(|(_, progress)| progress.matched);
-        let Some(contest) = &mut self.spare.contest else { return };
-        if contest.race.take_if(|index| lower.max(higher) >= *index).is_some() {
-            contest.score += if higher > lower { 1 } else { -LOWER_INDEX_WINS };
-        }
-        if let Some(ended) = self.spare.contest.take_if(|it| it.score.abs() >= DECISIVE_SCORE) {
-            self.spare.prefers_higher_index = ended.score > 0;
+        let Some((loser, contest)) = self.loser().zip(self.spare.contest.as_mut()) else { return };
+        contest.race = None;
+        contest.points[loser] += if loser == 0 { HIGHEST_INDEX_POINTS } else { 1 };
+        let (points, own) = (contest.points, contest.points[loser]);
+        let is_clear_of = |place: usize| place == loser || own >= points[place] + DECISIVE_POINTS;
+        if own >= MOST_POINTS || (0..points.len()).all(is_clear_of) {
+            (self.spare.place, self.spare.contest) = (loser, None);
         }
     }
 
     pub(super) fn take_due_frames(&mut self) -> Vec<Frame> {
-        let spared = self.followers().map(|[_, (second, _)]| second);
+        let spared = self.spared();
         let Spare { held, is_due, wary_until_tick, contest, .. } = &mut self.spare;
         held.extend(self.frames.extract_if(.., |(peer, _)| Some(*peer) == spared));
         let bytes: usize = held.iter().map(|(_, frame)| frame.len()).sum();

@@ -34,7 +34,9 @@ pub struct Standing {
     pub inherited: Option<Move>,
     /// The replica that this one's log marks as away. The other two then need each other.
     pub away: Option<usize>,
-    /// By the clock of each other replica that it has a link to: the days since 1970, in UTC.
+    /// Its config names four replicas, and it does not know yet that the fourth counts.
+    pub is_growing: bool,
+    /// By the clocks of two other replicas that it has a link to: the days since 1970, in UTC.
     pub mates_days: [Option<u32>; 2],
 }
 
@@ -58,7 +60,8 @@ impl Machine {
             first_term: self.first_term,
             is_recovering: self.is_recovering(),
             is_damaged: self.damage.is_some(),
-            is_refilling: self.health() == Health::Refilling,
+            is_refilling: self.is_recovering() && self.health() == Health::Refilling,
+            is_growing: self.peers.len() == super::MAX_REPLICAS && !self.is_four(),
             is_ready: !self.is_recovering()
                 && raft.leader_id != raft::INVALID_ID
                 && !is_stuck
@@ -69,7 +72,7 @@ impl Machine {
             leader_has_time: leaders_fitness.is_some_and(|it| it.vitals.has_time),
             heir: raft.lead_transferee.map(|id| id as usize - 1),
             inherited: self.inherited().filter(|_| leads),
-            mates_days: [0, 1].map(|mate| self.peers[self.others().nth(mate)?].day),
+            mates_days: [0, 1].map(|mate| self.peers.iter().filter_map(|it| it.day).nth(mate)),
             away: self.node.store().marks().uncounted(),
         }
     }

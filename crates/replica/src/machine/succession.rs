@@ -3,7 +3,7 @@
 use raft::{ProgressState, StateRole};
 
 use super::election::{ELECTION_TICKS, MAX_WRITE_TICKS, TICK};
-use super::fitness::{Cause, Fitness, SLOW_MS, Vitals};
+use super::fitness::{Cause, Fitness, Rest, SLOW_MS, Vitals};
 use super::{Machine, raft_id};
 
 /// For how long an owner may give no sign of life.
@@ -114,6 +114,11 @@ impl Machine {
         self.write_started_tick.map_or(0, |started| self.ticks - started)
     }
 
+    /// A follower that has this much keeps up.
+    pub(super) fn recently_committed(&self) -> u64 {
+        self.succession.committed[0]
+    }
+
     pub(super) fn inherited(&self) -> Option<Move> {
         self.succession.inherited.filter(|it| it.term == self.node.raft.term)
     }
@@ -133,9 +138,11 @@ impl Machine {
         let (raft, succession) = (&self.node.raft, &self.succession);
         let under_way = succession.under_way.as_ref().filter(|it| it.term == raft.term);
         self.fitness = Fitness {
-            is_sound: !self.is_recovering() && self.damage.is_none() && !self.is_owner_hung(),
+            is_settled_among_four: self.is_settled_among_four(),
+            is_sound: self.may_stand() && self.damage.is_none() && !self.is_owner_hung(),
             is_resting: self.ticks < succession.rest.1,
             disk_ms: in_ms(self.syncs.at_worst(self.write_ticks())),
+            majority_ms: self.majority_ms(),
             vitals: succession.vitals,
             leaves_for: under_way.map(|it| it.cause),
         };
@@ -158,7 +165,7 @@ impl Machine {
         let heirs_millicores =
             best.and_then(|(_, it)| self.fitness_of(it)).map_or(0, |it| it.vitals.millicores);
         let haste = (heirs_millicores / self.fitness.vitals.millicores.max(1)).clamp(1, MAX_HASTE);
-        let is_whole = self.others().all(|peer| self.fitness_of(peer).is_some());
+        let is_whole = self.voting_others().all(|peer| self.fitness_of(peer).is_some());
         let patience = if is_whole { 1 } else { SHARED_TROUBLE_PATIENCE };
         let own_turn_ticks = (PATIENCE_TICKS + self.run % SPREAD_TICKS) * patience;
         let Succession { trouble_ticks, order_ticks, rest, rests, .. } = &mut self.succession;
@@ -194,20 +201,21 @@ impl Machine {
             let progress = raft.prs().get(raft_id(peer))?;
             let takes_part = progress.state == ProgressState::Replicate && !self.is_uncounted(peer);
             let heir = self.fitness_of(peer).filter(|_| takes_part)?;
-            let third_ms = self.fitness_of(self.third(peer)).map_or(u32::MAX, |it| it.disk_ms);
-            let cause = own.yields_to(&heir, peer < self.index, third_ms)?;
+            let disk_ms = |it| self.fitness_of(it).map_or(u32::MAX, |it| it.disk_ms);
+            let rest = Rest::of(self.voting_others().filter(|&it| it != peer).map(disk_ms));
+            let cause = own.yields_to(&heir, peer < self.index, rest)?;
             // In a congested network, who has last heard the chain is a matter of luck.
             let is_luck = matches!(cause, Cause::NoChain | Cause::SlowChain)
                 && heir.vitals.chain_ms >= SLOW_MS
                 && self.peers[peer].distance.stretch(self.ticks) > 1;
             (!is_luck).then_some(())?;
             // Commits wait while an heir catches up, which costs nothing if nobody is served.
-            (cause == Cause::NoChain || progress.matched >= self.succession.committed[0])
+            (cause == Cause::NoChain || progress.matched >= self.recently_committed())
                 .then_some(())?;
             let drawback = match cause {
                 Cause::Order => 0,
                 Cause::BusyMachine => u32::MAX - heir.vitals.millicores,
-                _ => heir.wait_ms([own.disk_ms, third_ms]),
+                _ => heir.wait_ms(&own, rest),
             };
             (may_leave || cause.is_urgent()).then_some((cause, drawback, peer))
         };

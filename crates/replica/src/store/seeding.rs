@@ -32,7 +32,7 @@ impl Config {
         // As after a snapshot, so that no later mate takes the log for the whole state.
         let first = Position { term: 1, index };
         let header = Header {
-            identity: self.identity(),
+            identity: self.identity().unmarked(),
             term: first.term,
             compacted: first,
             applied: first,
@@ -49,11 +49,12 @@ impl Config {
     /// hold all that was ever committed.
     pub fn take_over_from(&self, only: &Self, store: &dyn Store) -> Result<(), Error> {
         let header = Header::read(&*store.view())?.filter(|it| it.identity == only.identity());
-        let (Some(header), 0, 3) = (header, self.index, self.addresses.len()) else {
+        let (Some(header), 0, 3..) = (header, self.index, self.addresses.len()) else {
             return Ok(());
         };
         let mut batch = Batch::default();
-        Header { identity: self.identity(), away: Some(2), ..header }.write(&header, &mut batch);
+        Header { identity: self.identity().unmarked(), away: Some(2), ..header }
+            .write(&header, &mut batch);
         store.write(&batch, true)
     }
 }

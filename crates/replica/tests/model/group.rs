@@ -4,14 +4,9 @@
 //! answer to a recovering replica is kept, and may be stale when it is used. An old disk holds the
 //! start of the replica's log. The seeded tests add late messages, snapshots and real old copies.
 
-const MAX_ENTRIES: usize = 5;
+use crate::search::{Bounds, Loss, Model};
 
-#[derive(Clone, Copy, Debug)]
-pub struct Bounds {
-    pub entries: u8,
-    pub terms: u8,
-    pub restarts: u8,
-}
+const MAX_ENTRIES: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Rule {
@@ -37,13 +32,6 @@ pub enum Rule {
     NoStandIn,
     /// Outside a pair, one answer is not enough, even from a leader that has never restarted.
     NoWordWithoutMark,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Loss {
-    TwoLeadersInATerm,
-    LeaderLacksConfirmedEntry,
-    ConfirmedEntryReplaced,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -223,30 +211,6 @@ impl Group {
         Self { replicas, confirmed: Log::default(), terms_with_a_leader: 1 << 1, restarts: 0 }
     }
 
-    pub fn steps(&self, bounds: Bounds, without: Option<Rule>) -> Vec<Step> {
-        let mut steps = Vec::new();
-        for (index, replica) in self.replicas.iter().enumerate() {
-            for peer in others(index) {
-                if self.may_elect(index, peer, bounds, without) {
-                    steps.push(Step::Elect { candidate: index, voter: peer });
-                }
-                if replica.recovery.is_some() {
-                    steps.push(Step::Ask { replica: index, peer });
-                }
-                if replica.leads {
-                    steps.extend(self.replications(index, peer, without));
-                }
-            }
-            if replica.leads && replica.log.length < bounds.entries {
-                steps.extend(self.proposals(index));
-            }
-            if self.restarts < bounds.restarts {
-                steps.extend(self.restarts_of(index));
-            }
-        }
-        steps
-    }
-
     fn counts(&self, replica: usize, other: usize, without: Option<Rule>) -> bool {
         let replica = &self.replicas[replica];
         let stands_in = without == Some(Rule::NoStandIn) && self.restarts == 0 && replica.leads;
@@ -315,44 +279,6 @@ impl Group {
             steps.push(Step::RestartEmpty { replica });
         }
         steps
-    }
-
-    pub fn after(mut self, step: Step, without: Option<Rule>) -> Result<Self, Loss> {
-        match step {
-            Step::Elect { candidate, voter } => self.elect(candidate, voter)?,
-            Step::Propose { leader, content } => {
-                let Replica { log, term, .. } = &mut self.replicas[leader];
-                log.push(Entry { term: *term, content });
-            }
-            Step::Replicate { leader, follower, length, is_answered } => {
-                self.replicate(leader, follower, length);
-                if is_answered && self.counts(leader, follower, without) {
-                    self.commit(leader, length)?;
-                }
-            }
-            Step::Restart { replica, length } => self.restart(replica, length),
-            Step::RestartOnOldDisk { replica, length } => {
-                self.restart(replica, length);
-                let old = &mut self.replicas[replica];
-                (old.term, old.has_forgotten) = (old.log.end().0, true);
-            }
-            Step::RestartEmpty { replica } => {
-                self.restart(replica, 0);
-                let empty = &mut self.replicas[replica];
-                (empty.term, empty.has_forgotten, empty.is_emptied) = (0, true, true);
-            }
-            Step::Ask { replica, peer } => self.ask(replica, peer, without),
-        }
-        for replica in &mut self.replicas {
-            // Only what it knows of marks has any effect, so states that differ in the rest are one.
-            replica.committed =
-                replica.log.first(replica.committed).last_mark().map_or(0, |it| it.1);
-            if replica.recovery.and_then(|it| it.goal).is_some_and(|it| it <= replica.log.end()) {
-                (replica.recovery, replica.has_forgotten, replica.is_emptied) =
-                    (None, false, false);
-            }
-        }
-        Ok(self)
     }
 
     fn elect(&mut self, candidate: usize, voter: usize) -> Result<(), Loss> {
@@ -431,5 +357,72 @@ impl Group {
             recovery.answers.iter_mut().flatten().for_each(|it| it.term = 0);
         }
         self.replicas[index].recovery = Some(recovery);
+    }
+}
+
+impl Model for Group {
+    type Rule = Rule;
+    type Step = Step;
+
+    fn steps(&self, bounds: Bounds, without: Option<Rule>) -> Vec<Step> {
+        let mut steps = Vec::new();
+        for (index, replica) in self.replicas.iter().enumerate() {
+            for peer in others(index) {
+                if self.may_elect(index, peer, bounds, without) {
+                    steps.push(Step::Elect { candidate: index, voter: peer });
+                }
+                if replica.recovery.is_some() {
+                    steps.push(Step::Ask { replica: index, peer });
+                }
+                if replica.leads {
+                    steps.extend(self.replications(index, peer, without));
+                }
+            }
+            if replica.leads && replica.log.length < bounds.entries {
+                steps.extend(self.proposals(index));
+            }
+            if self.restarts < bounds.restarts {
+                steps.extend(self.restarts_of(index));
+            }
+        }
+        steps
+    }
+
+    fn after(mut self, step: Step, without: Option<Rule>) -> Result<Self, Loss> {
+        match step {
+            Step::Elect { candidate, voter } => self.elect(candidate, voter)?,
+            Step::Propose { leader, content } => {
+                let Replica { log, term, .. } = &mut self.replicas[leader];
+                log.push(Entry { term: *term, content });
+            }
+            Step::Replicate { leader, follower, length, is_answered } => {
+                self.replicate(leader, follower, length);
+                if is_answered && self.counts(leader, follower, without) {
+                    self.commit(leader, length)?;
+                }
+            }
+            Step::Restart { replica, length } => self.restart(replica, length),
+            Step::RestartOnOldDisk { replica, length } => {
+                self.restart(replica, length);
+                let old = &mut self.replicas[replica];
+                (old.term, old.has_forgotten) = (old.log.end().0, true);
+            }
+            Step::RestartEmpty { replica } => {
+                self.restart(replica, 0);
+                let empty = &mut self.replicas[replica];
+                (empty.term, empty.has_forgotten, empty.is_emptied) = (0, true, true);
+            }
+            Step::Ask { replica, peer } => self.ask(replica, peer, without),
+        }
+        for replica in &mut self.replicas {
+            // Only what it knows of marks has any effect, so states that differ in the rest are one.
+            replica.committed =
+                replica.log.first(replica.committed).last_mark().map_or(0, |it| it.1);
+            if replica.recovery.and_then(|it| it.goal).is_some_and(|it| it <= replica.log.end()) {
+                (replica.recovery, replica.has_forgotten, replica.is_emptied) =
+                    (None, false, false);
+            }
+        }
+        Ok(self)
     }
 }

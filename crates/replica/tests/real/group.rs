@@ -82,7 +82,7 @@ impl Group {
 
     pub fn config(&self, index: usize) -> Config {
         let (addresses, data_dir) = (self.addresses.clone(), self.path(index));
-        Config { index, addresses, data_dir, key: Secret([7; 32]) }
+        Config { index, addresses, seats: Vec::new(), data_dir, key: Secret([7; 32]) }
     }
 
     pub async fn start(&mut self, index: usize) {

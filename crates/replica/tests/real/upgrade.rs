@@ -43,7 +43,7 @@ async fn an_older_release_finds_one_mark_and_a_version_that_it_refuses() {
         let database = fjall::Database::builder(group.path(0)).open().unwrap();
         let keyspace = database.keyspace("replica", Default::default).unwrap();
         assert_eq!(keyspace.prefix([0]).count(), 1);
-        assert_eq!(keyspace.get("h").unwrap().unwrap()[0], 3);
+        assert_eq!(keyspace.get("h").unwrap().unwrap()[0], 4);
     }
 }
 

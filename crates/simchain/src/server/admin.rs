@@ -54,6 +54,8 @@ impl Source for Clerk {
             is_damaged: standing.is_damaged,
             is_refilling: standing.is_refilling,
             replica_away: standing.away,
+            is_growing: standing.is_growing,
+            moves: self.config.replica().seats.iter().sum(),
         });
         let status = match post {
             Post::Leader(node) => node.status().await?,

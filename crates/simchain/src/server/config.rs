@@ -46,16 +46,19 @@ pub struct Config {
     pub replicas: Option<Replicas>,
 }
 
-/// One replica's place among three.
+/// One replica's place among three or four.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Replicas {
     pub index: usize,
     /// Where this replica reaches each one's `listen`.
-    pub addresses: [String; 3],
+    pub addresses: Vec<String>,
     /// It listens on its own.
-    pub raft_addresses: [String; 3],
-    /// Shared by the three.
+    pub raft_addresses: Vec<String>,
+    /// By index, how often each replica has been moved. Mates link only if they agree on that.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub seats: Vec<u32>,
+    /// Shared by them all.
     pub key: Secret,
 }
 
@@ -100,8 +103,18 @@ impl Config {
 
     /// Says which value is out of range.
     pub fn check(&self) -> Result<(), Refusal> {
-        if let Some(Replicas { index: index @ 3.., .. }) = self.replicas {
-            return Err(Refusal(format!("`index` is {index}, but must be from 0 to 2")));
+        if let Some(Replicas { index, addresses, raft_addresses, .. }) = &self.replicas {
+            let count = addresses.len();
+            if !(3..=4).contains(&count) || raft_addresses.len() != count {
+                return Err(Refusal(
+                    "`addresses` and `raft_addresses` must both have 3, or both 4".into(),
+                ));
+            } else if *index >= count {
+                return Err(Refusal(format!(
+                    "`index` is {index}, but must be from 0 to {}",
+                    count - 1
+                )));
+            }
         }
         check_block_ms(self.block_ms)?;
         check_block_txs(self.block_txs)?;
@@ -109,12 +122,13 @@ impl Config {
     }
 
     pub(super) fn replica(&self) -> replica::Config {
-        let Some(Replicas { index, raft_addresses, key, .. }) = self.replicas.clone() else {
+        let Some(Replicas { index, raft_addresses, seats, key, .. }) = self.replicas.clone() else {
             return only_replica(&self.data_dir);
         };
         replica::Config {
             index,
-            addresses: raft_addresses.into(),
+            addresses: raft_addresses,
+            seats,
             data_dir: self.data_dir.clone(),
             key,
         }
@@ -131,6 +145,7 @@ pub(super) fn only_replica(data_dir: &Path) -> replica::Config {
     replica::Config {
         index: 0,
         addresses: vec![String::new()],
+        seats: Vec::new(),
         data_dir: data_dir.into(),
         key: Secret([0; 32]),
     }

@@ -89,7 +89,13 @@ impl Three {
                 listen: public[index].clone(),
                 control: Some(control[index].clone()),
                 data_dir: folder.path().join(index.to_string()),
-                replicas: Some(Replicas { index, addresses, raft_addresses, key: Secret([7; 32]) }),
+                replicas: Some(Replicas {
+                    index,
+                    addresses: addresses.into(),
+                    raft_addresses: raft_addresses.into(),
+                    seats: Vec::new(),
+                    key: Secret([7; 32]),
+                }),
                 ..config(&folder)
             });
         }

@@ -170,6 +170,8 @@ fn roles() -> [Role; 3] {
         ..LeaderStatus::default()
     };
     let relay = RelayStatus {
+        is_growing: false,
+        moves: 0,
         mates_unreached: Vec::new(),
         is_cut_off_from_chain: false,
         chain_lacks_blocks: false,

@@ -52,6 +52,7 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
         Command::Start { .. }
         | Command::Stop { .. }
         | Command::Restart { .. }
+        | Command::Recover { .. }
         | Command::Fund { .. } => {
             say(block_on(operate(&open()?, options))?)?;
         }
@@ -73,7 +74,9 @@ fn init(dir: &Path, wishes: &Init) -> anyhow::Result<()> {
     let hosts = count(hosting.machines.len() as u64, "host");
     let is_closed = !hosting.is_rehearsal && hosting.machines.iter().any(|it| it.private.is_none());
     let towers = wishes.wishes.towers().unwrap_or_else(|| hosting.usual_towers());
-    let shape = Shape { towers, relay_funds: wishes.relay_funds, ..wishes.wishes.new_shape()? };
+    let replicas = wishes.wishes.replicas().unwrap_or_else(|| hosting.usual_replicas());
+    let shape =
+        Shape { towers, replicas, relay_funds: wishes.relay_funds, ..wishes.wishes.new_shape()? };
     let deployment = Deployment::create(dir, &wishes.key.path, shape, hosting)?;
     for folder in [&wishes.key.path.with_file_name("."), dir] {
         tallyfern_wire::files::sync_path(folder)
@@ -92,6 +95,12 @@ fn init(dir: &Path, wishes: &Init) -> anyhow::Result<()> {
         say(
             "Some site has two towers of a group. While that site is down, a relay that has one of the\n\
              other towers on its side can steal. A site for each tower of a group ends that risk.",
+        )?;
+    }
+    if replicas == 3 {
+        say(
+            "With three replicas, nobody is paid after a blackout until all three are back or replaced, and\n\
+             two lost disks need you. With four named sites, `init` or `deploy add-replica` gives four.",
         )?;
     }
     if is_closed {
@@ -188,6 +197,9 @@ async fn operate(deployment: &Deployment, options: &Options) -> anyhow::Result<S
         Command::Stop { nodes, force } => operation.stop(&select(nodes)?, *force).await?,
         Command::Restart(nodes) => operation.restart(&select(nodes)?).await?,
         Command::ReplaceSite { site } => operation.replace_site(site).await?,
+        Command::Recover { name } => {
+            return Ok(super::recovered(operation.recover(name).await?).into());
+        }
         Command::Fund { name, amount } => {
             let nodes = deployment.select(std::slice::from_ref(name))?;
             let key = |node: &Node| deployment.shape().coin_key(*node);
@@ -227,6 +239,15 @@ fn change(deployment: &mut Deployment, options: &Options) -> anyhow::Result<Stri
             let hosts =
                 Vec::from_iter(deployment.shape().chain_nodes().map(|it| deployment.host(it)));
             format!("The chain has replicas on {}.", hosts.join(", "))
+        }
+        Command::AddReplica { key } => {
+            deployment.add_replicas(&deployment.signing_key(&key.path)?)?;
+            "The chain and every relay have a fourth replica, which `deploy list` shows.".into()
+        }
+        Command::MoveReplica { replica, host, key } => {
+            let key = deployment.signing_key(&key.path)?;
+            let node = block_on(deployment.move_replica(replica, host, &key))?;
+            format!("{node} is now on {}.", deployment.host(node))
         }
         Command::AddRelay { on, key } => {
             let key = deployment.signing_key(&key.path)?;

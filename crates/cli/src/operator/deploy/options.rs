@@ -133,6 +133,25 @@ pub enum Command {
         #[command(flatten)]
         key: Key,
     },
+    /// Give the chain and every relay a fourth replica. Each needs a site that has none of its others.
+    AddReplica {
+        #[command(flatten)]
+        key: Key,
+    },
+    /// Run a replica on another host, where it starts empty. Its old machine can then do no harm.
+    MoveReplica {
+        /// Such as relay-1.2 or chain.0.
+        replica: String,
+        /// One that `deploy host` has added, in a site with no other replica of that relay.
+        host: String,
+        #[command(flatten)]
+        key: Key,
+    },
+    /// Go on from the only disk that a relay or the chain has left. This is for good.
+    Recover {
+        /// Such as relay-1, or chain.
+        name: String,
+    },
     /// Add a relay.
     AddRelay {
         /// Its replicas' hosts, separated by commas [default: those with the fewest nodes]

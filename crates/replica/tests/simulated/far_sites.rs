@@ -1,0 +1,30 @@
+//! One replica is 400 ms further from the others by round trip.
+
+use tallyfern_replica::{Tuning, Vitals};
+
+use crate::cluster::Cluster;
+
+fn assert_far_leader_leaves_for_good<const N: usize>() {
+    let mut cluster = Cluster::of_sizes([N; N], Tuning::default().away_ticks, 0);
+    cluster.conditions.load = 0.005;
+    cluster.run_for(5000);
+    // All else being equal, the lead would return to it.
+    let calm = Vitals { has_time: true, ..Vitals::default() };
+    cluster.processes.iter_mut().flatten().for_each(|it| it.machine.report(calm));
+    assert_eq!(cluster.leader(), Some(0));
+    cluster.distance_ms[0] = 200;
+    assert!(cluster.reaches(10_000, |it| it.leader().is_some_and(|it| it != 0)), "it stays");
+    cluster.run_for(1000);
+    assert!(!cluster.reaches(180_000, |it| it.believes_it_leads(0)), "it returns");
+
+    let term = cluster.newest_term();
+    cluster.distance_ms = [200; N];
+    cluster.run_for(30_000);
+    assert_eq!(cluster.newest_term(), term, "a distance that all share has moved the lead");
+}
+
+#[test]
+fn a_leader_that_is_far_from_the_others_leaves_for_good() {
+    assert_far_leader_leaves_for_good::<3>();
+    assert_far_leader_leaves_for_good::<4>();
+}
