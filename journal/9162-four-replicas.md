@@ -36,4 +36,5 @@ The test suite takes ten other rules out in turn, and expects a loss. Without th
 ## What stays
 
 Pairs and the mark are together only in the seeded runs, and not in the model. A group cannot shrink. An even split stops it.
-The lab's audit of faults now allows a restart among four while one other is down.
+The lab's audit expects one of four to serve after a restart while one other is down, and so excuses no wait for that.
+[9420](9420-checking-four-replicas.md) has the later checks.

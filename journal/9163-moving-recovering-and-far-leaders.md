@@ -17,4 +17,4 @@ The way on from two lost stores was an empty file in a data folder, which a test
 A leader's commit waits for the round trip to a majority, which fitness did not count. Followers exchange nothing with each other, so none knew whether it was better placed.
 Each replica now pings the others every 40 ticks. It takes the lesser of the last two trips, and counts short ones as none, so that one stall moves no lead.
 
-The pings changed the course of the seeded runs, and `a_slow_heir_that_has_needed_a_snapshot_catches_up_and_takes_over` then failed at one of its 40 seeds. It fails at 3 of 400 with them, and at 3 of 400 without. It now allows one. The cause has not been looked for.
+The pings changed the course of the seeded runs, and `a_slow_heir_that_has_needed_a_snapshot_catches_up_and_takes_over` then failed at one of its 40 seeds. It fails at 3 of 400 with them, and at 3 of 400 without. [9420](9420-checking-four-replicas.md) has the cause, and replaces the rule for distances.

@@ -39,7 +39,7 @@ pub use tallyfern_disk::{Batch, Change};
 pub struct Config {
     /// This replica's place in `addresses`.
     pub index: usize,
-    /// The Raft address of each replica: 1 or 3.
+    /// The Raft address of each replica: 1, 3 or 4.
     pub addresses: Vec<String>,
     /// By index, how often each has been moved to another machine. Missing ones are 0.
     pub seats: Vec<u32>,

@@ -33,7 +33,7 @@ pub enum MarginsName {
 pub struct World {
     pub phones: u32,
     pub relays: u16,
-    /// Processes for each relay: 1 or 3.
+    /// Processes for each relay: 1, 3 or 4.
     pub replicas: u8,
     pub towers: u16,
     /// Processes for the chain: 1, 3 or 4.

@@ -7,7 +7,7 @@ const NEAR_TICKS: u64 = 10;
 /// Past that, a round trip counts as this many ticks: a replica's turn to stand then comes a trip
 /// after that of the one before it.
 const ROUND_TRIP_COUNTS_AS: u64 = 4;
-const MAX_STRETCH: u64 = 10;
+pub(super) const MAX_STRETCH: u64 = 10;
 /// Longer than a stretched timeout. Followers hear each other only in elections.
 const REMEMBERED_TICKS: u64 = 200;
 /// Long round trips that end within this time of each other may have waited out the same stall.

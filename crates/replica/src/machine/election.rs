@@ -5,6 +5,7 @@ use std::time::Duration;
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
+use super::distance::MAX_STRETCH;
 use super::message::Body;
 use super::{Frame, Machine, raft_id};
 
@@ -28,7 +29,7 @@ impl Machine {
         let is_syncing = self.last_sync().is_some();
         let write_ticks = self.write_ticks();
         let (may_stand, defers) = (self.may_stand(), self.defers_to_sound_replicas());
-        let stretch = self.peers.iter().map(|it| it.distance.stretch(self.ticks)).fold(1, u64::max);
+        let stretch = self.own_stretch().max(self.followers_stretch());
         let counts = self.ticks.is_multiple_of(stretch);
         if !is_syncing && counts {
             self.watch.tick();
@@ -70,6 +71,18 @@ impl Machine {
                 raft.tick();
             }
         }
+    }
+
+    pub(super) fn own_stretch(&self) -> u64 {
+        self.peers.iter().map(|it| it.distance.stretch(self.ticks)).fold(1, u64::max)
+    }
+
+    /// A leader hears fewer messages than it sends, so its followers learn of congestion first. It need
+    /// not stand down while they would wait for it.
+    fn followers_stretch(&self) -> u64 {
+        let leads = self.node.raft.state == StateRole::Leader;
+        let told = self.peers.iter().filter(|_| leads).filter_map(|it| it.fitness);
+        told.map(|(it, _)| it.stretch.min(MAX_STRETCH)).fold(1, u64::max)
     }
 
     /// So a follower can miss its leader after a few ticks. Heartbeats that often would cost an answer

@@ -7,6 +7,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use super::reach::Remoteness;
+
 /// A shorter wait is not worth a change of leader.
 pub(super) const SLOW_MS: u32 = 300;
 /// Waits that are alike can differ by less than this factor.
@@ -34,6 +36,10 @@ pub struct Vitals {
 
 impl Vitals {
     pub const NO_ANSWER_MS: u32 = 2000;
+
+    pub(super) fn lacks_chain(self) -> bool {
+        self.chain_ms >= Self::NO_ANSWER_MS
+    }
 }
 
 /// Why a leader hands over, the most pressing first.
@@ -82,8 +88,9 @@ pub(super) struct Fitness {
     /// Its config names four, and it has heard them all.
     pub is_settled_among_four: bool,
     pub disk_ms: u32,
-    /// The round trip to a majority, if it knows that.
-    pub majority_ms: Option<u32>,
+    pub remoteness: Remoteness,
+    /// By its own measure, the election's clock counts one tick in this many.
+    pub stretch: u64,
     pub vitals: Vitals,
     /// On a leader that is handing over.
     pub leaves_for: Option<Cause>,
@@ -108,7 +115,7 @@ impl Fitness {
     /// What work would wait for under this leader. A commit needs its disk and half of the others.
     pub fn wait_ms(&self, rival: &Self, rest: Rest) -> u32 {
         let followers_ms = rival.disk_ms.clamp(rest.at_least_ms, rest.at_most_ms);
-        let travel_ms = self.majority_ms.or(rival.majority_ms).unwrap_or(0);
+        let travel_ms = self.remoteness.ms_beyond(rival.remoteness);
         self.disk_ms
             .max(followers_ms)
             .saturating_add(self.vitals.chain_ms)
@@ -120,7 +127,6 @@ impl Fitness {
         let (own, theirs) = (self.vitals, heir.vitals);
         let (own_ms, their_ms) = (self.wait_ms(heir, rest), heir.wait_ms(self, rest));
         let is_slower = own_ms >= SLOW_MS && own_ms / WAIT_RATIO > their_ms;
-        let lacks_chain = |it: Vitals| it.chain_ms >= Vitals::NO_ANSWER_MS;
         let is_as_quick = their_ms <= own_ms.saturating_add(ALIKE_MS);
         let has_more_cores = theirs.millicores
             >= own.millicores.saturating_mul(2).saturating_add(LEAST_GAIN_MILLICORES);
@@ -131,11 +137,8 @@ impl Fitness {
         let causes = [
             (Cause::OldDirectory, own.is_outdated),
             (Cause::Damage, !self.is_sound),
-            (Cause::NoChain, lacks_chain(own) && theirs.chain_ms < USABLE_CHAIN_MS),
-            (
-                Cause::Distance,
-                is_slower && self.majority_ms >= Some(SLOW_MS) && heir.majority_ms == Some(0),
-            ),
+            (Cause::NoChain, own.lacks_chain() && theirs.chain_ms < USABLE_CHAIN_MS),
+            (Cause::Distance, is_slower && self.remoteness.ms_beyond(heir.remoteness) > 0),
             (Cause::SlowChain, is_slower && own.chain_ms > self.disk_ms),
             (Cause::SlowDisk, is_slower),
             (
@@ -145,7 +148,7 @@ impl Fitness {
             (Cause::Order, is_as_quick && is_earlier && is_calm && has_as_many_cores),
         ];
         let can_serve =
-            heir.is_sound && !theirs.is_outdated && (!lacks_chain(theirs) || !self.is_sound);
+            heir.is_sound && !theirs.is_outdated && (!theirs.lacks_chain() || !self.is_sound);
         causes.into_iter().find(|&(_, holds)| holds && can_serve).map(|(cause, _)| cause)
     }
 }

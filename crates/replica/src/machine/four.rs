@@ -27,15 +27,30 @@ pub(super) struct Canvass {
     is_told_of_four: bool,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Answer {
+    Awaited,
+    /// Its sender has answered in this round already.
+    Further,
+    /// The same, and this one is to an earlier round.
+    Overtaken,
+}
+
 impl Canvass {
     /// Answers from before a store was known to be lost do not cover what that store knew.
-    pub fn hear(&mut self, peer: usize, run: u64, status: &Status) {
-        // Whoever tells of the mark must also put it into the goal.
-        self.is_told_of_four |= status.is_four && !status.health.has_lost_store();
+    pub fn hear(&mut self, peer: usize, run: u64, status: &Status) -> Answer {
         if status.health.has_lost_store() && self.lost_runs[peer].replace(run) != Some(run) {
             (self.round, self.heard) = (self.round + 1, Default::default());
         }
+        let answer = match (self.heard[peer], status.round == self.round) {
+            (false, _) => Answer::Awaited,
+            (true, true) => Answer::Further,
+            (true, false) => return Answer::Overtaken,
+        };
+        // Whoever tells of the mark must also put it into the goal.
+        self.is_told_of_four |= status.is_four && !status.health.has_lost_store();
         self.heard[peer] |= status.round == self.round;
+        answer
     }
 
     pub fn round(&self) -> u32 {

@@ -56,6 +56,8 @@ struct HandOver {
     has_caught_up: bool,
     /// The commit index when `until_tick` was set.
     committed: u64,
+    /// How much the heir had at the last tick.
+    matched: u64,
     until_tick: u64,
 }
 
@@ -85,7 +87,7 @@ impl Backoff {
     }
 }
 
-fn in_ms(ticks: u64) -> u32 {
+pub(super) fn in_ms(ticks: u64) -> u32 {
     (ticks * TICK.as_millis() as u64).try_into().unwrap_or(u32::MAX)
 }
 
@@ -142,7 +144,8 @@ impl Machine {
             is_sound: self.may_stand() && self.damage.is_none() && !self.is_owner_hung(),
             is_resting: self.ticks < succession.rest.1,
             disk_ms: in_ms(self.syncs.at_worst(self.write_ticks())),
-            majority_ms: self.majority_ms(),
+            remoteness: self.remoteness(),
+            stretch: self.own_stretch(),
             vitals: succession.vitals,
             leaves_for: under_way.map(|it| it.cause),
         };
@@ -223,7 +226,8 @@ impl Machine {
     }
 
     /// Proposals wait until `heir` leads. It has 5 s after the last commit to catch up, and 5 s to
-    /// stand. While earlier entries still commit, proposals would wait behind those anyway.
+    /// stand. While earlier entries still commit, proposals would wait behind those anyway. A leader
+    /// with no chain serves nobody, so it waits for as long as its heir gains.
     fn hand_over(&mut self, heir: usize, cause: Cause) {
         let term = self.node.raft.term;
         if cause == Cause::Order {
@@ -235,19 +239,22 @@ impl Machine {
         self.node.transfer_leader(heir);
         self.fitness.leaves_for = Some(cause);
         let committed = self.node.raft.raft_log.committed;
+        let (has_caught_up, matched) = (false, 0);
         self.succession.under_way =
-            Some(HandOver { term, heir, cause, has_caught_up: false, committed, until_tick });
+            Some(HandOver { term, heir, cause, has_caught_up, committed, matched, until_tick });
     }
 
     /// Raft gives up a hand-over after one election's time, which is too short for a slow disk. And
     /// an entry proposed after that would cost the heir its election.
     pub(super) fn tick_leader(&mut self) {
         let (raft, under_way) = (&mut self.node.raft, &mut self.succession.under_way);
-        let now = self.ticks;
+        let (now, lacks_chain) = (self.ticks, self.fitness.vitals.lacks_chain());
         *under_way = under_way.take().and_then(|mut it| {
             let progress = raft.prs().get(it.heir)?;
             let has_all = progress.matched == raft.raft_log.last_index();
-            if !it.has_caught_up && (has_all || it.committed < raft.raft_log.committed) {
+            let gains = std::mem::replace(&mut it.matched, progress.matched) < progress.matched;
+            let is_moving = it.committed < raft.raft_log.committed || gains && lacks_chain;
+            if !it.has_caught_up && (has_all || is_moving) {
                 (it.has_caught_up, it.committed) = (has_all, raft.raft_log.committed);
                 it.until_tick = now + MAX_WRITE_TICKS;
             }

@@ -63,6 +63,8 @@ pub enum Step {
         replica: usize,
         length: u8,
     },
+    /// It has just restarted, and had not stored that the mark has committed.
+    ForgetCommit(usize),
     RestartEmpty {
         replica: usize,
     },
@@ -101,7 +103,7 @@ impl Log {
     }
 }
 
-#[derive(Clone, Copy, Default, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Hash)]
 enum Role {
     #[default]
     Follower,
@@ -113,7 +115,7 @@ enum Role {
     },
 }
 
-#[derive(Clone, Copy, Default, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Hash)]
 struct Recovery {
     takes_part: bool,
     has_caught_up: bool,
@@ -136,7 +138,7 @@ impl Recovery {
     }
 }
 
-#[derive(Clone, Copy, Default, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Hash)]
 struct Replica {
     term: u8,
     vote: Option<u8>,
@@ -173,7 +175,7 @@ impl Replica {
     }
 }
 
-#[derive(Clone, Copy, Hash)]
+#[derive(Clone, Copy, PartialEq, Hash)]
 pub struct Four {
     replicas: [Replica; 4],
     confirmed: Log,
@@ -311,6 +313,9 @@ impl Four {
         if other.is_emptied && it.known_lost & 1 << peer == 0 && !lacks(Rule::AsksAgainAfterALoss) {
             (it.known_lost, it.heard) = (it.known_lost | 1 << peer, 0);
         }
+        if !it.takes_part || it.heard & 1 << peer == 0 {
+            it.term = it.term.max(other.term);
+        }
         it.heard |= 1 << peer;
         if !other.is_emptied || lacks(Rule::OnlyKeptStoresCount) {
             (it.kept, it.ends[peer]) = (it.kept | 1 << peer, other.log.end());
@@ -320,7 +325,6 @@ impl Four {
         }
         let is_witness = !other.is_emptied || lacks(Rule::OnlyKeptStoresTellOfFour);
         it.is_told_of_four |= other.knows_four && is_witness || asker.knows_four;
-        it.term = it.term.max(other.term);
         let needed = if lacks(Rule::TwoAnswers) { 1 } else { 2 };
         let has_two = it.kept.count_ones() >= needed
             && (it.is_told_of_four || lacks(Rule::AnyTwoOnceCommitted));
@@ -372,6 +376,10 @@ impl Model for Four {
                 }
                 steps.extend(replica.recovery.map(|_| Step::Ask { replica: index, peer }));
             }
+            let has_just_started = replica.recovery == Some(Recovery::default());
+            if has_just_started && replica.knows_four && replica.log.mark > Some(0) {
+                steps.push(Step::ForgetCommit(index));
+            }
             if self.restarts < bounds.restarts {
                 steps.extend(self.restarts_of(index));
             }
@@ -409,6 +417,7 @@ impl Model for Four {
                 let recoveries = self.replicas.iter_mut().filter_map(|it| it.recovery.as_mut());
                 recoveries.for_each(|it| it.known_lost &= !(1 << replica));
             }
+            Step::ForgetCommit(replica) => self.replicas[replica].knows_four = false,
             Step::Ask { replica, peer } => self.ask(replica, peer, without),
         }
         for replica in &mut self.replicas {

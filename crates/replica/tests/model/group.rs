@@ -87,7 +87,7 @@ struct Entry {
 /// The last entry's term, and the length.
 type Position = (u8, u8);
 
-#[derive(Clone, Copy, Default, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Hash)]
 struct Log {
     length: u8,
     slots: [Entry; MAX_ENTRIES],
@@ -129,20 +129,20 @@ impl Log {
     }
 }
 
-#[derive(Clone, Copy, Hash)]
+#[derive(Clone, Copy, PartialEq, Hash)]
 struct Answer {
     term: u8,
     end: Position,
     is_emptied: bool,
 }
 
-#[derive(Clone, Copy, Default, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Hash)]
 struct Recovery {
     answers: [Option<Answer>; 3],
     goal: Option<Position>,
 }
 
-#[derive(Clone, Copy, Default, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Hash)]
 struct Replica {
     /// It has voted in this term, or will not.
     term: u8,
@@ -190,7 +190,7 @@ impl Replica {
     }
 }
 
-#[derive(Clone, Copy, Hash)]
+#[derive(Clone, Copy, PartialEq, Hash)]
 pub struct Group {
     replicas: [Replica; 3],
     confirmed: Log,

@@ -11,7 +11,7 @@ mod search;
 use four::Four;
 use group::{Group, Rule};
 use search::Loss::{ConfirmedEntryReplaced, LeaderLacksConfirmedEntry, TwoLeadersInATerm};
-use search::{Bounds, Search};
+use search::{Bounds, Model, Search};
 
 /// Each takes a few seconds.
 const QUICK: &str = "2,2,1 1,2,2";
@@ -65,7 +65,7 @@ fn nor_does_any_run_of_four_or_of_three_that_grow() {
 #[test]
 fn some_run_of_four_does_if_any_one_rule_is_taken_out() {
     use four::Rule::*;
-    // `OnlyKeptStoresTellOfFour` takes the bounds 1,2,2, and some minutes.
+    // The next test has `OnlyKeptStoresTellOfFour`.
     // No loss is known without `LostStoreDoesNotStand`, which is a precaution.
     for (rule, loss, has_grown, (entries, terms, restarts)) in [
         (TwoAnswers, TwoLeadersInATerm, true, (0, 2, 1)),
@@ -83,4 +83,26 @@ fn some_run_of_four_does_if_any_one_rule_is_taken_out() {
         let found = Search::run(Four::new(has_grown), bounds, Some((rule, loss)));
         println!("without {rule:?}: {:?}", found.expect_err("the model does not need the rule"));
     }
+}
+
+/// A search from the start takes minutes, so this one begins where the mark has committed.
+#[test]
+fn a_growing_group_loses_an_entry_if_a_lost_store_may_tell_of_the_mark() {
+    use four::Step::*;
+    let search = |without: Option<four::Rule>| {
+        let mut steps = [
+            Propose { leader: 0, is_mark: true },
+            Replicate { leader: 0, follower: 1, length: 1 },
+            Stand(1),
+            RestartEmpty { replica: 1 },
+            Ask { replica: 1, peer: 3 },
+            Replicate { leader: 0, follower: 3, length: 1 },
+        ]
+        .into_iter();
+        let start = steps.try_fold(Four::new(false), |group, step| group.after(step, without));
+        let without = without.map(|rule| (rule, LeaderLacksConfirmedEntry));
+        Search::run(start.unwrap(), parse("1,2,2"), without)
+    };
+    search(None).unwrap();
+    search(Some(four::Rule::OnlyKeptStoresTellOfFour)).expect_err("it does not need the rule");
 }

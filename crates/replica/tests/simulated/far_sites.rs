@@ -28,3 +28,18 @@ fn a_leader_that_is_far_from_the_others_leaves_for_good() {
     assert_far_leader_leaves_for_good::<3>();
     assert_far_leader_leaves_for_good::<4>();
 }
+
+#[test]
+fn jitter_is_no_distance() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed);
+        cluster.conditions.load = 0.001;
+        for delay_ms in [1, 2000].repeat(12) {
+            cluster.conditions.max_delay_ms = delay_ms;
+            cluster.run_for(2500);
+            let moves =
+                cluster.processes.iter().flatten().map(|it| it.machine.standing().inherited);
+            assert_eq!(moves.flatten().next().map(|it| it.cause), None, "seed {seed}");
+        }
+    }
+}

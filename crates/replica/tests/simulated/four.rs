@@ -113,6 +113,18 @@ fn after_a_blackout_any_three_serve() {
     }
 }
 
+/// A candidate answers questions at once, and asks for votes only once its disk has its term.
+#[test]
+fn after_a_blackout_three_with_slow_disks_elect_a_leader() {
+    for seed in 0..8 {
+        let (mut cluster, _) = serving(seed);
+        (0..4).for_each(|index| cluster.crash(index));
+        (cluster.slowness_ms, cluster.conditions.load) = ([300; 4], 0.005);
+        (0..4).filter(|&index| index as u64 != seed % 4).for_each(|index| cluster.start(index));
+        assert!(commits_within(&mut cluster, 5000), "{seed}: they forgo each vote");
+    }
+}
+
 #[test]
 fn a_replica_can_restart_just_after_another_fell_silent() {
     let (mut cluster, [leader, silent, ..]) = serving(0);

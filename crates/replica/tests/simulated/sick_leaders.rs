@@ -149,17 +149,19 @@ fn while_a_replica_is_missing_only_a_lasting_lack_of_cpu_moves_the_lead() {
 
 #[test]
 fn a_leader_whose_messages_are_often_late_is_given_longer() {
-    let (mut cluster, _, _) = lightly_loaded(0);
-    let mut changes_in = |spells| {
-        let term = cluster.newest_term();
-        for delay_ms in [2000, 1].repeat(spells) {
-            cluster.conditions.max_delay_ms = delay_ms;
-            cluster.run_for(2500);
-        }
-        cluster.newest_term() - term
-    };
-    changes_in(3);
-    assert_eq!(changes_in(10), 0);
+    for seed in 0..30 {
+        let (mut cluster, _, _) = lightly_loaded(seed);
+        let mut changes_in = |spells| {
+            let term = cluster.newest_term();
+            for delay_ms in [2000, 1].repeat(spells) {
+                cluster.conditions.max_delay_ms = delay_ms;
+                cluster.run_for(2500);
+            }
+            cluster.newest_term() - term
+        };
+        changes_in(3);
+        assert_eq!(changes_in(10), 0, "seed {seed}");
+    }
 }
 
 #[test]
@@ -274,9 +276,7 @@ fn a_slow_heir_that_has_needed_a_snapshot_catches_up_and_takes_over() {
         report(&mut cluster, leader, [NO_CHAIN, SOUND, NO_CHAIN]);
         !cluster.reaches(30_000, |it| it.newest_term() > term)
     };
-    // It does stay for that long in 3 of 400 runs.
-    let seeds = Vec::from_iter((0..40).filter(stays));
-    assert!(seeds.len() <= 1, "it stays: {seeds:?}");
+    assert_eq!(Vec::from_iter((0..200).filter(stays)), [0; 0], "it stays");
 }
 
 #[test]

@@ -14,11 +14,12 @@ use tallyfern_wire::Tag;
 use super::{Archive, CACHED_CHANNELS, Closing, ShelfName};
 use crate::store::{Result, Store};
 
-/// Questions are free, so anybody can make up more. Past this, the shelves are gone through again.
+/// Past this, the shelves are gone through again.
 const MAX_WANTED: usize = 1 << 16;
 
 pub(super) struct Checks {
     unspent: Cache<Tag, ()>,
+    /// Only tags with a ticket or a grant. Questions are free, so anybody can make up others.
     wanted: BTreeSet<Tag>,
     /// The shelf after which to go on. That finds old closes whose claim locks still stand, and
     /// spares each channel's next payment the wait.
@@ -49,11 +50,16 @@ impl<S: Store> Archive<S> {
         self.totals.start = self.totals.start.map(|it| if to.height < it.height { to } else { it });
     }
 
-    /// Whether it can tell if the funding is spent. If not, the chain will be asked.
+    /// Whether it can tell if the funding is spent.
     pub fn knows_funding(&mut self, tag: &Tag) -> Result<bool> {
-        let knows = self.totals.start.is_none()
+        Ok(self.totals.start.is_none()
             || self.checks.unspent.get(tag).is_some()
-            || self.spent(tag)?.is_some();
+            || self.spent(tag)?.is_some())
+    }
+
+    /// The same, for a tag that a relay vouches for. If it cannot tell, the chain will be asked.
+    pub fn check_funding(&mut self, tag: &Tag) -> Result<bool> {
+        let knows = self.knows_funding(tag)?;
         if !knows && self.checks.wanted.len() < MAX_WANTED {
             self.checks.wanted.insert(*tag);
         } else if !knows {
@@ -62,7 +68,7 @@ impl<S: Store> Archive<S> {
         Ok(knows)
     }
 
-    /// The next question for the chain, with the tags that somebody waits for first.
+    /// The next question for the chain. Up to half of it is for tags that somebody waits for.
     pub fn next_check(
         &mut self,
         awaited: impl Iterator<Item = Tag>,
@@ -74,10 +80,10 @@ impl<S: Store> Archive<S> {
             let names = self.shelves_after(after).take(MAX_REQUEST_ITEMS).map(|it| Ok(it?.0));
             let names: Vec<_> = names.collect::<Result<_>>()?;
             self.checks.survey = names.last().map(|&last| Some(last));
-            names.iter().try_for_each(|name| self.knows_funding(&name.tag).map(drop))?;
+            names.iter().try_for_each(|name| self.check_funding(&name.tag).map(drop))?;
         }
-        let tags = awaited.chain(self.checks.wanted.iter().copied()).take(MAX_REQUEST_ITEMS);
-        let tags = BTreeSet::from_iter(tags);
+        let tags = awaited.take(MAX_REQUEST_ITEMS / 2).chain(self.checks.wanted.iter().copied());
+        let tags = BTreeSet::from_iter(tags.take(MAX_REQUEST_ITEMS));
         Ok((!tags.is_empty()).then(|| (start, Vec::from_iter(tags))))
     }
 

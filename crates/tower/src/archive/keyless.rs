@@ -187,7 +187,7 @@ impl<S: Store> Archive<S> {
     }
 
     pub fn funding(&mut self, tag: Tag) -> Result<Funding> {
-        if !self.knows_funding(&tag)? {
+        if !self.check_funding(&tag)? {
             return Ok(Funding::Other);
         }
         let Some(spent) = self.spent(&tag)? else { return Ok(Funding::Unspent) };

@@ -37,8 +37,8 @@ impl<S: Store> Tower<S> {
             ToTower::Ask { tag, .. } => *tag,
             ToTower::Upload { ticket, body, .. } if body.len() <= MAX_HELD_BODY_BYTES => ticket.tag,
             // It comes as a channel opens, well before that channel's first payment.
-            ToTower::Grant(grant) => {
-                return self.archive.knows_funding(&grant.tag).map(|_| Some(message));
+            ToTower::Grant(grant) if self.askers.relay_at(from).is_some() => {
+                return self.archive.check_funding(&grant.tag).map(|_| Some(message));
             }
             _ => return Ok(Some(message)),
         };
@@ -79,6 +79,7 @@ impl<S: Store> Tower<S> {
             if !has_failed && !self.archive.knows_funding(&tag)? {
                 self.checking.held.push_back((tag, from, message));
             } else if self.askers.has(from) {
+                self.messages += 1;
                 let asker = (from, self.askers.relay_at(from));
                 self.desk.handle(&mut self.archive, is_fresh, asker, message)?;
             }
