@@ -116,4 +116,4 @@ pub use parts::seeds::channel_keys;
 pub use parts::utxos::FEE_RESERVE;
 pub use relay::Relay;
 pub use sentry::Sentry;
-pub use store::{LoadError, Prefix};
+pub use store::{LoadError, Prefix, whole_record};

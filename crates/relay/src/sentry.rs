@@ -11,11 +11,12 @@ use crate::relay::Relay;
 use crate::store::{LoadError, Prefix, Table};
 
 /// A penalty needs no record of a payment, but the preimage of a lock on a trunk is of use.
-const TABLES: [Prefix; 14] = [
+const TABLES: [Prefix; 15] = [
     Prefix::BooksByDay,
     Prefix::Coins,
     Prefix::Cursor,
     Prefix::Channels,
+    Prefix::Pieces,
     Prefix::ActiveChannels,
     Prefix::CurrentChannels,
     Prefix::ChannelsByFunding,

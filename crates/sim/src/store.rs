@@ -1,12 +1,13 @@
 //! What phones and relays have made durable.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::Deserialize;
 use tallyfern_chain::Cursor;
 use tallyfern_channel::Channel;
-use tallyfern_relay::Prefix;
+use tallyfern_relay::{Prefix, whole_record};
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_wallet::phone::{Books, Transfer};
 use tallyfern_wallet::{Mark, Payment, Setup, Turn, Wallet};
@@ -124,8 +125,11 @@ impl StoredChannel {
 #[derive(Default)]
 pub struct RelayStore {
     records: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// Whole, like the next.
     deleted_channels: BTreeMap<Vec<u8>, Vec<u8>>,
     first_channels: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// Every piece of a channel that a leader has found or proposed.
+    known_pieces: BTreeMap<Vec<u8>, Vec<u8>>,
     /// Each with its state and its encoded changes.
     drafts: BTreeSet<(Tag, StateNumber, Vec<u8>)>,
     /// The newest term that has had a leader, and that leader.
@@ -147,6 +151,10 @@ pub struct RelayWork {
     pub bytes: u64,
 }
 
+fn whole<'a>(row: (&[u8], &'a [u8]), rows: &BTreeMap<Vec<u8>, Vec<u8>>) -> Cow<'a, [u8]> {
+    whole_record(row, |key| Ok(rows.get(key))).expect("a record's pieces are stored with it")
+}
+
 impl RelayStore {
     pub fn work_so_far(&self) -> RelayWork {
         self.work
@@ -159,14 +167,29 @@ impl RelayStore {
 
     pub fn channel(&self, tag: Tag) -> Option<StoredChannel> {
         let key = codec::encode_versioned(Prefix::Channels as u8, &tag);
-        let value = self.records.get(&key).or_else(|| self.deleted_channels.get(&key))?;
-        Some(StoredChannel::decode(value))
+        let value = self.record(&key).or_else(|| Some(self.deleted_channels.get(&key)?.into()))?;
+        Some(StoredChannel::decode(&value))
+    }
+
+    fn record(&self, key: &[u8]) -> Option<Cow<'_, [u8]>> {
+        Some(whole((key, self.records.get(key)?), &self.records))
+    }
+
+    /// The channels that a batch writes, which may never be committed.
+    pub(crate) fn channels_in(&mut self, batch: &Batch) -> Vec<StoredChannel> {
+        let rows = |prefix: Prefix| {
+            let rows = batch.iter().filter(move |(key, _)| key[0] == prefix as u8);
+            rows.filter_map(|(key, value)| Some((key, value?)))
+        };
+        self.known_pieces.extend(rows(Prefix::Pieces).map(|it| (it.0.into(), it.1.into())));
+        let decode = |row| StoredChannel::decode(&whole(row, &self.known_pieces));
+        rows(Prefix::Channels).map(decode).collect()
     }
 
     /// Whether a splice or a close has ended the channel's updates.
     pub(crate) fn is_over(&self, tag: Tag) -> bool {
         let key = codec::encode_versioned(Prefix::Channels as u8, &tag);
-        self.records.get(&key).is_none_or(|value| {
+        self.record(&key).is_none_or(|value| {
             let start = postcard::take_from_bytes::<(StoredChannel, u8)>(&value[1..]);
             start.expect("a channel's phase follows it").0.1 >= REPLACED
         })
@@ -224,13 +247,13 @@ impl RelayStore {
 
     /// The channels that the relay still has a record of.
     pub fn kept_channels(&self) -> impl Iterator<Item = StoredChannel> {
-        self.scan(Prefix::Channels as u8).map(|(_, value)| StoredChannel::decode(value))
+        let all = self.scan(Prefix::Channels as u8);
+        all.map(|(key, value)| StoredChannel::decode(&whole((key, value), &self.records)))
     }
 
     /// Every channel that the relay has ever had, as it last stored it.
     pub fn channels(&self) -> impl Iterator<Item = StoredChannel> {
-        let all = self.scan(Prefix::Channels as u8).chain(&self.deleted_channels);
-        all.map(|(_, value)| StoredChannel::decode(value))
+        self.kept_channels().chain(self.deleted_channels.values().map(|it| StoredChannel::decode(it)))
     }
 
     pub(crate) fn propose(&mut self, term: u64, sequence: u64, batch: &Batch) {
@@ -272,6 +295,8 @@ impl RelayStore {
         (0..survivors.unwrap_or(0)).for_each(|_| self.apply_next());
         let lost = std::mem::take(&mut self.proposed).into_keys().next();
         self.lost.extend(lost.map(|sequence| (self.term, sequence)));
+        let pieces = found.iter().filter(|(key, _)| key[0] == Prefix::Pieces as u8);
+        self.known_pieces.extend(pieces.map(|(key, piece)| (key.clone(), piece.clone())));
         (self.records, self.term, self.leader) = (found, term, leader);
         survivors.is_some()
     }
@@ -296,14 +321,16 @@ impl RelayStore {
             self.work.bytes += (key.len() + value.map_or(0, <[u8]>::len)) as u64;
             if let Some(value) = value {
                 if key[0] == Prefix::Channels as u8 {
-                    self.note_channel(key, value);
+                    let record = whole((key, value), &self.records).into_owned();
+                    self.note_channel(key, &record);
                 }
                 self.deleted_channels.remove(key);
                 self.records.insert(key.to_vec(), value.to_vec());
             } else if let Some(old) =
                 self.records.remove(key).filter(|_| key[0] == Prefix::Channels as u8)
             {
-                self.deleted_channels.insert(key.to_vec(), old);
+                let record = whole((key, &old), &self.known_pieces);
+                self.deleted_channels.insert(key.to_vec(), record.into());
             }
         }
     }

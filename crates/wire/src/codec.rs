@@ -10,6 +10,8 @@ pub enum DecodeError {
     Trailing(usize),
     #[error("more than {0} messages in one frame")]
     TooMany(usize),
+    #[error("a piece of the data is missing")]
+    MissingPiece,
     #[error("stored data has format version {found}, and this release reads version {supported}")]
     Version { found: u8, supported: u8 },
 }

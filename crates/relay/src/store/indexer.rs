@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use tallyfern_replica::{Batch, StateView};
 use tallyfern_wire::codec;
 
+use super::pieces::whole_in;
 use super::table::read_record;
 use super::{AnyTable, LoadError, Prefix, Stored, Table};
 
@@ -46,7 +47,7 @@ impl Indexer {
         let mut rows = state.range(&start, &[table + 1]);
         for row in rows.by_ref().take(self.most_records) {
             let (key, value) = row?;
-            index(codec::decode(&key[1..])?, read_record(&value)?);
+            index(codec::decode(&key[1..])?, read_record(&whole_in(state, (&key, &value))?)?);
         }
         if let Some((key, _)) = rows.next().transpose()? {
             self.next_keys().insert(table, key.to_vec());

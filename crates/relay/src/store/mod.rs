@@ -12,6 +12,7 @@ mod keys;
 mod lists;
 mod paged;
 mod paging;
+mod pieces;
 mod prefix;
 #[cfg(test)]
 pub(crate) mod rig;
@@ -35,6 +36,7 @@ pub(crate) use self::keys::LetterKey;
 pub(crate) use self::lists::Lists;
 pub(crate) use self::paged::PagedTable;
 pub(crate) use self::paging::{Paging, read_mark};
+pub use self::pieces::whole_record;
 pub use self::prefix::Prefix;
 pub(crate) use self::roster::Roster;
 pub(crate) use self::sums::Sums;

@@ -8,11 +8,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyfern_replica::{Batch, Bytes, StateView};
 use tallyfern_wire::codec;
+use tallyfern_wire::pieces::Pieces;
 
 use super::cache::Cache;
+use super::pieces::write_in_pieces;
 use super::prefix::Prefix;
 use super::roster::Roster;
-use super::table::{read_one, read_record, write_one};
+use super::table::{read_record, read_with_pieces, with_row};
 use super::{AnyTable, Indexer, LoadError, still_readable};
 use crate::invariants::{Broken, holds};
 
@@ -20,9 +22,29 @@ use crate::invariants::{Broken, holds};
 type IsResting<V> = fn(&V) -> bool;
 
 pub(crate) struct PagedTable<K, V> {
-    records: Cache<K, Option<V>>,
+    records: Cache<K, Row<V>>,
+    is_in_pieces: bool,
     /// The keys of the records that do not rest, as of the last turn.
     active: Option<(Roster<K>, IsResting<V>)>,
+}
+
+struct Row<V> {
+    record: Option<V>,
+    /// As of the last turn.
+    pieces: Pieces,
+}
+
+impl<V> Default for Row<V> {
+    fn default() -> Self {
+        Self { record: None, pieces: Pieces::default() }
+    }
+}
+
+impl<V: DeserializeOwned> Row<V> {
+    fn read(state: &StateView, prefix: Prefix, key: &impl Serialize) -> Result<Self, LoadError> {
+        let found = read_with_pieces(state, prefix, key)?;
+        Ok(found.map(|(record, pieces)| Self { record: Some(record), pieces }).unwrap_or_default())
+    }
 }
 
 impl<K, V> PagedTable<K, V>
@@ -31,7 +53,14 @@ where
     V: Serialize + DeserializeOwned,
 {
     pub fn open(state: &StateView, prefix: Prefix) -> Result<Self, LoadError> {
-        Ok(Self { records: Cache::open(state, prefix, read_one)?, active: None })
+        let records = Cache::open(state, prefix, Row::read)?;
+        Ok(Self { records, is_in_pieces: false, active: None })
+    }
+
+    /// For records that can be large. Only what has changed of them is written, and so no write
+    /// comes without a read.
+    pub fn in_pieces(self) -> Self {
+        Self { is_in_pieces: true, ..self }
     }
 
     /// See [`Cache::often_unused`].
@@ -62,7 +91,7 @@ where
 
     /// For a new leader: the records on the roster, in the order of their keys.
     pub fn read_active(&self) -> Result<Vec<(K, &V)>, LoadError> {
-        let read = |key| match self.records.try_get(&key)? {
+        let read = |key| match &self.records.try_get(&key)?.record {
             Some(record) => Ok((key, record)),
             None => Err(LoadError::MissingRecord(self.records.prefix())),
         };
@@ -70,28 +99,33 @@ where
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
-        self.records.get(key).as_ref()
+        self.records.get(key).record.as_ref()
     }
 
     pub fn edit(&mut self, key: &K) -> Option<&mut V> {
         self.get(key)?;
-        self.records.edit(key).as_mut()
+        self.records.edit(key).record.as_mut()
     }
 
     pub fn insert(&mut self, key: K, record: V) {
-        self.records.put(key, Some(record));
+        self.put(key, Some(record));
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
         self.get(key)?;
-        let record = self.records.edit(key).take();
+        let record = self.records.edit(key).record.take();
         self.delete(*key);
         record
     }
 
     /// Removes a record without reading it.
     pub fn delete(&mut self, key: K) {
-        self.records.put(key, None);
+        self.put(key, None);
+    }
+
+    fn put(&mut self, key: K, record: Option<V>) {
+        let pieces = self.is_in_pieces.then(|| std::mem::take(&mut self.records.edit(&key).pieces));
+        self.records.put(key, Row { record, pieces: pieces.unwrap_or_default() });
     }
 
     /// It reads a block of each of the store's files, so it is for rare or batched work. Within
@@ -106,7 +140,7 @@ where
         V: Copy,
     {
         self.rows(keys).filter_map(|(key, stored)| match self.records.if_resident(&key) {
-            Some(&record) => record,
+            Some(row) => row.record,
             None => Some(still_readable(read_record(&stored?))),
         })
     }
@@ -118,7 +152,7 @@ where
 
     /// Reads a record with no effect on what stays in memory.
     pub fn peek<T>(&self, key: &K, read: impl FnOnce(&V) -> T) -> Option<T> {
-        self.records.peek(key, |record| record.as_ref().map(read))
+        self.records.peek(key, |row| row.record.as_ref().map(read))
     }
 
     pub fn inspect(
@@ -156,7 +190,7 @@ where
             unstored.next_if_eq(&key);
             Some((key, stored.next_if(|row| row.0 == key).map(|(_, value)| value)))
         });
-        merged.filter(|(key, _)| self.records.if_resident(key).is_none_or(Option::is_some))
+        merged.filter(|(key, _)| self.records.if_resident(key).is_none_or(|it| it.record.is_some()))
     }
 
     fn stored_rows(&self, (start, end): (Bound<K>, Bound<K>)) -> impl Iterator<Item = (K, Bytes)> {
@@ -198,7 +232,8 @@ where
 
     #[cfg(test)]
     fn prefixes(&self) -> Vec<Prefix> {
-        self.active.iter().map(|(roster, _)| roster.prefix()).chain([self.prefix()]).collect()
+        let own = [self.prefix()].into_iter().chain(self.is_in_pieces.then_some(Prefix::Pieces));
+        self.active.iter().map(|(roster, _)| roster.prefix()).chain(own).collect()
     }
 
     fn has_changes(&self) -> bool {
@@ -207,8 +242,11 @@ where
 
     fn write_changes(&mut self, batch: &mut Batch) {
         let prefix = self.prefix();
-        self.records.take_changes(|key, record| {
-            write_one(batch, prefix, &key, record.as_ref());
+        self.records.take_changes(|key, Row { record, pieces }| {
+            with_row(prefix, &key, record.as_ref(), |row| match self.is_in_pieces {
+                true => write_in_pieces(batch, row, pieces),
+                false => batch.push(row),
+            });
             if let Some((roster, is_resting)) = &mut self.active {
                 roster.set(key, !record.as_ref().is_none_or(*is_resting));
             }
@@ -251,6 +289,30 @@ mod tests {
         }
         (0..READ_BACK_CALLS).for_each(|_| _ = table.page_out(&state, 0, 4));
         assert!(residents(&table) <= 4);
+    }
+
+    #[test]
+    fn a_small_change_to_a_large_record_is_a_small_write_and_its_pieces_go_with_it() {
+        let list = |length: u32| {
+            BTreeSet::from_iter((0..length).map(|it| tallyfern_wire::crypto::sha256(&it.to_le_bytes())))
+        };
+        let mut rig = Rig::default();
+        let mut table = PagedTable::open(&rig.state(), Prefix::Channels).unwrap().in_pieces();
+        for length in [8000, 8001, 5, 3000] {
+            table.insert(7u8, list(length));
+            (0..3).for_each(|_| rig.end_turn(&mut table));
+            assert_eq!((residents(&table), table.get(&7)), (0, Some(&list(length))));
+            let stored = crate::store::read_all(&rig.state(), Prefix::Channels).next();
+            assert_eq!(stored.unwrap().unwrap(), (7u8, list(length)));
+        }
+        (0..3).for_each(|_| rig.end_turn(&mut table));
+        table.delete(7);
+        assert_eq!(rig.commit(&mut table).scan(&[]).count(), 0);
+
+        table.insert(7, list(8000));
+        rig.commit(&mut table);
+        table.insert(7, list(8001));
+        assert!(crate::store::take_changes(&mut table).bytes() < 8000 * 32 / 20);
     }
 
     #[test]

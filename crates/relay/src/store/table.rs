@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tallyfern_replica::{Batch, StateView};
+use tallyfern_replica::{Batch, Change, StateView};
 use tallyfern_wire::codec;
+use tallyfern_wire::pieces::Pieces;
 use tallyfern_wire::upgrade::{Format, Layout};
 
+use super::pieces::whole_in;
 use super::prefix::Prefix;
 use super::{AnyTable, LoadError};
 
@@ -100,7 +102,7 @@ pub(crate) fn read_all<K: DeserializeOwned, V: DeserializeOwned>(
 ) -> impl Iterator<Item = Result<(K, V), LoadError>> {
     state.scan(&[prefix as u8]).map(|entry| {
         let (key, value) = entry?;
-        Ok((codec::decode(&key[1..])?, read_record(&value)?))
+        Ok((codec::decode(&key[1..])?, read_record(&whole_in(state, (&key, &value))?)?))
     })
 }
 
@@ -109,8 +111,17 @@ pub(crate) fn read_one<V: DeserializeOwned>(
     prefix: Prefix,
     key: &impl Serialize,
 ) -> Result<Option<V>, LoadError> {
-    let value = state.get(&codec::encode_versioned(prefix as u8, key))?;
-    value.map(|value| read_record(&value)).transpose()
+    Ok(read_with_pieces(state, prefix, key)?.map(|(record, _)| record))
+}
+
+pub(super) fn read_with_pieces<V: DeserializeOwned>(
+    state: &StateView,
+    prefix: Prefix,
+    key: &impl Serialize,
+) -> Result<Option<(V, Pieces)>, LoadError> {
+    let key = codec::encode_versioned(prefix as u8, key);
+    let Some(value) = state.get(&key)? else { return Ok(None) };
+    Ok(Some((read_record(&whole_in(state, (&key, &value))?)?, Pieces::of(&value))))
 }
 
 pub(crate) fn read_record<V: DeserializeOwned>(value: &[u8]) -> Result<V, LoadError> {
@@ -123,13 +134,22 @@ pub(crate) fn write_one(
     key: &impl Serialize,
     record: Option<&impl Serialize>,
 ) {
+    with_row(prefix, key, record, |row| batch.push(row));
+}
+
+pub(super) fn with_row(
+    prefix: Prefix,
+    key: &impl Serialize,
+    record: Option<&impl Serialize>,
+    write: impl FnOnce(Change),
+) {
     let mut row = codec::append(&(prefix as u8, key), SCRATCH.take());
     let key_bytes = row.len();
     if let Some(record) = record {
         row = codec::append(&(RECORD.version(), record), row);
     }
     let (key, value) = row.split_at(key_bytes);
-    batch.push((key, record.map(|_| value)));
+    write((key, record.map(|_| value)));
     row.clear();
     SCRATCH.set(row);
 }

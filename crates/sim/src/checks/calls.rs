@@ -1,13 +1,11 @@
 //! Whether a payee called for a payment in time (R21).
 
-use tallyfern_relay::Prefix;
 use tallyfern_replica::Batch;
 use tallyfern_wallet::Event;
 use tallyfern_wire::Height;
 use tallyfern_wire::payment::Face;
 
 use crate::history::History;
-use crate::store::StoredChannel;
 use crate::{Env, Party};
 
 impl History {
@@ -38,8 +36,7 @@ impl History {
 impl Env {
     /// A relay stores no draft for a payment that its payee has never released.
     pub(crate) fn note_drafts(&mut self, relay: u16, batch: &Batch) {
-        let channels = batch.iter().filter(|(key, _)| key[0] == Prefix::Channels as u8);
-        for stored in channels.filter_map(|(_, value)| value).map(StoredChannel::decode) {
+        for stored in self.relay_stores[usize::from(relay)].channels_in(batch) {
             let History { routes, releases, .. } = &self.history;
             let drafted = stored.channel.drafted_state();
             let is_released = (drafted.iter().flat_map(|it| it.claimed_hashes()))

@@ -75,7 +75,7 @@ impl PhaseIndex {
 impl Channels {
     pub fn load(state: &StateView, indexer: &Indexer) -> Result<(Self, Survey<Tag>), LoadError> {
         let is_resting = |it: &ChannelRecord| it.phone().is_some() && it.is_resting();
-        let table = PagedTable::open(state, Prefix::Channels)?;
+        let table = PagedTable::open(state, Prefix::Channels)?.in_pieces();
         let mut table = table.with_roster(Prefix::ActiveChannels, is_resting)?;
         let stored = ChannelIndex::open(state, &mut table, indexer)?;
         let mut survey = Survey { active: Vec::new(), last_relay: None };

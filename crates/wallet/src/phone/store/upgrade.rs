@@ -102,7 +102,7 @@ impl Store {
         }
         let (books, transfers) = Books::start(&mut wallet, finished, id, &mut turn);
         if let Some(account) = turn.account {
-            upgrading.put_part("account", &account)?;
+            self.put_account(upgrading, &account)?;
         }
         // The order of a withdrawal that is under way may be given again.
         let withdrawal = transfers.iter().find(|it| it.id.is_some());
