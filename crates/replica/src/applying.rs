@@ -1,14 +1,14 @@
 //! What a stretch of the log does to the state.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyfern_disk::changes;
 
 use crate::batch::Parts;
-use crate::delta::{Delta, Unpacker};
+use crate::delta::{Delta, Unpacker, batch_bytes};
+use crate::latest::Latest;
 use crate::layout::{PREFIX_BYTES, log_key, missing_entry, split_entry, state_key};
 use crate::store::View;
 use crate::{Batch, Error};
@@ -41,26 +41,24 @@ impl Stretch {
         view: &dyn View,
         unpacker: &mut Unpacker,
     ) -> Result<Batch, Error> {
-        let mut latest = BTreeMap::<Bytes, Option<Bytes>>::new();
+        let mut latest = Latest::with_capacity(batches.iter().map(|it| batch_bytes(it)).sum());
         for batch in batches {
             let value_of = |key: &[u8]| match latest.get(key) {
-                Some(value) => Ok(value.clone()),
-                None => Ok(view.get(&state_key(self.copy, key))?.map(Bytes::from_owner)),
+                Some(value) => Ok(value.map(Cow::Borrowed)),
+                None => Ok(view.get(&state_key(self.copy, key))?.map(|it| it.to_vec().into())),
             };
             let batch = match Delta::of(batch)? {
-                Some(delta) => unpacker.unpack(&delta, value_of)?.into(),
-                None => batch.clone(),
+                Some(delta) => unpacker.unpack(&delta, value_of)?,
+                None => batch,
             };
-            for change in changes(&batch) {
-                let (key, value) = change.map_err(Error::damaged)?;
-                latest.insert(batch.slice_ref(key), value.map(|value| batch.slice_ref(value)));
-            }
+            latest.add(batch, |_, _| ()).map_err(Error::damaged)?;
         }
-        let (mut batch, mut stored_key) = (Batch::default(), state_key(self.copy, &[]));
-        for (key, value) in latest {
+        let (mut batch, mut stored_key) =
+            (Batch::with_capacity(latest.bytes()), state_key(self.copy, &[]));
+        for (key, value) in latest.sorted() {
             stored_key.truncate(PREFIX_BYTES);
-            stored_key.extend_from_slice(&key);
-            batch.push((&stored_key, value.as_deref()));
+            stored_key.extend_from_slice(key);
+            batch.push((&stored_key, value));
         }
         Ok(batch)
     }

@@ -4,21 +4,17 @@
 //! a batch against the last values of its keys, the *bases*, and names those keys. Entries are
 //! applied in order, so every replica finds the same bases in its own state.
 
-use std::hash::{BuildHasher, RandomState};
-
-use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
-use tallyfern_disk::changes;
 use xxhash_rust::xxh3::xxh3_64;
 use zstd::zstd_safe::{self, CCtx, DCtx};
 
 use crate::batch::DELTA;
-use crate::{Change, Error, MAX_VALUE_BYTES};
+use crate::latest::Latest;
+use crate::{Error, MAX_VALUE_BYTES};
 
-const QUICK_LEVEL: i32 = -1;
-/// The quick level's table is too small to find its way in larger bases.
-const QUICK_BASES_BYTES: usize = 32 << 10;
+/// Each with the most bases in which its table still finds its way.
+const QUICK_LEVELS: [(i32, usize); 2] = [(-1, 32 << 10), (1, 128 << 10)];
 const THOROUGH_LEVEL: i32 = 3;
 /// It keeps zstd from taking the bases for a trained dictionary.
 const BASES_START: u8 = 0;
@@ -27,6 +23,8 @@ const SPAN_TICKS: u64 = 100;
 const SPAN_BYTES: usize = 2 << 20;
 /// A base that is so many times the size of its new value is not worth reading.
 const MAX_SHRINKAGE: usize = 8;
+/// Nor is one that is shorter than this.
+const MIN_BASE_BYTES: usize = 32;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Delta<'a> {
@@ -60,42 +58,22 @@ fn add_base(bases: &mut Vec<u8>, key: &[u8], value: &[u8]) {
 #[derive(Default)]
 pub(crate) struct Packer {
     context: CCtx<'static>,
-    hasher: RandomState,
     newer: Span,
     older: Span,
+    bases: Vec<u8>,
 }
 
 /// The batches of a few seconds.
 #[derive(Default)]
 struct Span {
     first_tick: u64,
-    encoded: Vec<u8>,
-    /// Where each key's last change begins.
-    places: HashTable<u32>,
-}
-
-fn change_at(encoded: &[u8], place: u32) -> Change<'_> {
-    changes(&encoded[place as usize..]).flatten().next().expect("a change begins there")
+    changes: Latest,
 }
 
 impl Span {
     fn begin_anew(&mut self, tick: u64) {
         self.first_tick = tick;
-        self.encoded.clear();
-        self.places.clear();
-    }
-
-    fn last_change(&self, hash: u64, key: &[u8]) -> Option<Change<'_>> {
-        let places = self.places.iter_hash(hash);
-        places.map(|&place| change_at(&self.encoded, place)).find(|change| change.0 == key)
-    }
-
-    /// Gives the place of the key's change before this one.
-    fn note(&mut self, hasher: &RandomState, (hash, key): (u64, &[u8]), place: u32) -> Option<u32> {
-        let key_at = |&place: &u32| change_at(&self.encoded, place).0;
-        let known =
-            self.places.entry(hash, |it| key_at(it) == key, |it| hasher.hash_one(key_at(it)));
-        Some(std::mem::replace(known.or_insert(place).get_mut(), place)).filter(|&it| it != place)
+        self.changes.clear();
     }
 }
 
@@ -110,32 +88,28 @@ impl Packer {
         let age = tick - self.newer.first_tick;
         if age >= 2 * SPAN_TICKS {
             self.forget(tick);
-        } else if age >= SPAN_TICKS || self.newer.encoded.len() + batch.len() > SPAN_BYTES {
+        } else if age >= SPAN_TICKS || self.newer.changes.bytes() + batch.len() > SPAN_BYTES {
             std::mem::swap(&mut self.newer, &mut self.older);
             self.newer.begin_anew(tick);
         }
-        let (mut bases, mut based_on) = (Vec::with_capacity(batch.len() + 1), Vec::new());
+        let (Self { newer, older, bases, .. }, mut based_on) = (&mut *self, Vec::new());
+        bases.clear();
         bases.push(BASES_START);
-        let (start, mut rest) = (self.newer.encoded.len() as u32, batch);
-        self.newer.encoded.extend_from_slice(batch);
-        while let Ok(((key, value), after)) = postcard::take_from_bytes::<Change>(rest) {
-            let place = start + (batch.len() - std::mem::replace(&mut rest, after).len()) as u32;
-            let hash = self.hasher.hash_one(key);
-            let base = match self.newer.note(&self.hasher, (hash, key), place) {
-                Some(earlier) if earlier >= start => None,
-                Some(earlier) => change_at(&self.newer.encoded, earlier).1,
-                None => self.older.last_change(hash, key).and_then(|(_, value)| value),
-            };
-            if let Some((base, value)) = base.zip(value)
-                && base.len() < value.len() * MAX_SHRINKAGE
+        let added = newer.changes.add(batch, |(key, value), earlier| {
+            if let Some(value) = value.filter(|it| it.len() * MAX_SHRINKAGE > MIN_BASE_BYTES)
+                && let Some(base) = earlier.or_else(|| older.changes.get(key)).flatten()
+                && (MIN_BASE_BYTES..value.len() * MAX_SHRINKAGE).contains(&base.len())
             {
-                add_base(&mut bases, key, base);
+                add_base(bases, key, base);
                 based_on.push(Bytes::new(key));
             }
-        }
+        });
+        added.expect("a batch holds what it encoded");
         let mut compressed = Vec::with_capacity(zstd_safe::compress_bound(batch.len()));
-        let level = if bases.len() <= QUICK_BASES_BYTES { QUICK_LEVEL } else { THOROUGH_LEVEL };
-        let compressing = self.context.compress_using_dict(&mut compressed, batch, &bases, level);
+        let quick = QUICK_LEVELS.iter().find(|(_, most)| bases.len() <= *most);
+        let level = quick.map_or(THOROUGH_LEVEL, |(level, _)| *level);
+        let compressing =
+            self.context.compress_using_dict(&mut compressed, batch, &self.bases, level);
         compressing.expect("there is room for any batch");
         let (batch_bytes, checksum) = (batch.len(), xxh3_64(batch).to_le_bytes());
         let key_bytes: usize = based_on.iter().map(|key| key.len() + 2).sum();
@@ -150,6 +124,7 @@ impl Packer {
 pub(crate) struct Unpacker {
     context: DCtx<'static>,
     bases: Vec<u8>,
+    batch: Vec<u8>,
 }
 
 impl Unpacker {
@@ -158,18 +133,19 @@ impl Unpacker {
         &mut self,
         delta: &Delta,
         value_of: impl Fn(&[u8]) -> Result<Option<V>, Error>,
-    ) -> Result<Vec<u8>, Error> {
+    ) -> Result<&[u8], Error> {
         let misfit = || Error::damaged("a log entry does not fit the state before it");
         self.bases.clear();
         self.bases.push(BASES_START);
         for key in &delta.based_on {
             add_base(&mut self.bases, key, value_of(key)?.ok_or_else(misfit)?.as_ref());
         }
-        let mut batch = Vec::with_capacity(delta.batch_bytes.min(MAX_VALUE_BYTES));
+        self.batch.clear();
+        self.batch.reserve(delta.batch_bytes.min(MAX_VALUE_BYTES));
         let unpacked =
-            self.context.decompress_using_dict(&mut batch, delta.compressed, &self.bases);
-        let fits = unpacked.is_ok() && xxh3_64(&batch).to_le_bytes() == delta.checksum;
-        fits.then_some(batch).ok_or_else(misfit)
+            self.context.decompress_using_dict(&mut self.batch, delta.compressed, &self.bases);
+        let fits = unpacked.is_ok() && xxh3_64(&self.batch).to_le_bytes() == delta.checksum;
+        fits.then_some(&self.batch[..]).ok_or_else(misfit)
     }
 }
 
@@ -186,7 +162,9 @@ mod tests {
     type State = BTreeMap<Vec<u8>, Vec<u8>>;
 
     fn unpack(entry: &[u8], state: &State) -> Result<Vec<u8>, Error> {
-        Unpacker::default().unpack(&Delta::of(entry)?.unwrap(), |key| Ok(state.get(key)))
+        Unpacker::default()
+            .unpack(&Delta::of(entry)?.unwrap(), |key| Ok(state.get(key)))
+            .map(Vec::from)
     }
 
     #[test]

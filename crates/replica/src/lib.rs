@@ -13,6 +13,7 @@ mod delta;
 mod driver;
 mod error;
 mod folder;
+mod latest;
 mod layout;
 mod logged;
 mod machine;
