@@ -103,10 +103,13 @@ impl Changes {
         self.bytes
     }
 
-    /// In order. No clone can change meanwhile.
-    pub fn for_each(&self, visit: impl FnMut((&Slice, &Option<Slice>))) {
+    /// Gives `read` all, in order. No clone can change meanwhile.
+    pub fn read_all<T>(
+        &self,
+        read: impl FnOnce(&mut dyn Iterator<Item = (&Slice, &Option<Slice>)>) -> T,
+    ) -> T {
         let shared = self.read();
-        shared.latest.iter().filter_map(|it| shared.as_of(*self.moment, it)).for_each(visit);
+        read(&mut shared.latest.iter().filter_map(|it| shared.as_of(*self.moment, it)))
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Option<Slice>> {

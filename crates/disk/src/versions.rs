@@ -84,6 +84,11 @@ impl Version {
         }))
     }
 
+    /// Whether the tables have all, and fjall's memory nothing.
+    pub fn is_flushed(&self, keyspace: usize) -> bool {
+        self.0[keyspace].lookup.is_some()
+    }
+
     pub fn most_runs(&self) -> usize {
         self.0.iter().map(|it| it.runs).max().unwrap_or(0)
     }
