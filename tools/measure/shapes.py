@@ -31,6 +31,7 @@ SHAPES = {
     "mesh": Shape(12, 16, 660, 285, 1760, "--replicas 1 --merchants 1 --merchant-share 0.1"),
     "hot600": Shape(1, 4, 600, 111, 1200, "--merchants 30"),
     "hot1500": Shape(1, 4, 1500, 278, 3000, "--merchants 30"),
+    "hot2500": Shape(1, 4, 2500, 463, 5000, "--merchants 50"),
 }
 
 

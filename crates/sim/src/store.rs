@@ -253,7 +253,8 @@ impl RelayStore {
 
     /// Every channel that the relay has ever had, as it last stored it.
     pub fn channels(&self) -> impl Iterator<Item = StoredChannel> {
-        self.kept_channels().chain(self.deleted_channels.values().map(|it| StoredChannel::decode(it)))
+        self.kept_channels()
+            .chain(self.deleted_channels.values().map(|it| StoredChannel::decode(it)))
     }
 
     pub(crate) fn propose(&mut self, term: u64, sequence: u64, batch: &Batch) {

@@ -197,7 +197,16 @@ impl Notice {
     }
 
     pub fn open(&self, relay_key: &DhKey, face: Face) -> Option<(PhoneId, Letter)> {
-        self.open_with(notice_key(relay_key.agree(&self.ephemeral)?, &self.ephemeral), face)
+        self.open_with(Self::key_for(relay_key, &self.ephemeral)?, face)
+    }
+
+    pub fn ephemeral(&self) -> DhPublic {
+        self.ephemeral
+    }
+
+    /// The costly part of [`Self::open`].
+    pub fn key_for(relay_key: &DhKey, ephemeral: &DhPublic) -> Option<Secret> {
+        Some(notice_key(relay_key.agree(ephemeral)?, ephemeral))
     }
 
     /// Its payer's directory may be from before the relay's key was replaced.

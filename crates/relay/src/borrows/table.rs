@@ -162,7 +162,12 @@ handler! {
 handler! {
     sign_in_parallel: SignInParallelHandler;
     changes channels, peers, sessions, signatures;
-    reads servers;
+}
+
+handler! {
+    work_ahead: WorkAheadHandler;
+    changes signatures;
+    reads channels, mail, members, payments, servers, sessions;
 }
 
 handler! {
@@ -407,6 +412,7 @@ impl Parts {
     enter_phase!(pub);
     close_channel!(pub);
     sign_in_parallel!(pub);
+    work_ahead!(pub);
     update_channel!(pub);
     end_session!(pub);
     answer_payer!(pub);

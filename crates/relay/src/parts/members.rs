@@ -13,7 +13,7 @@ use tallyfern_wire::phone::Hello;
 use tallyfern_wire::{PhoneId, Tag, upgrade};
 
 use crate::invariants::{Broken, holds};
-use crate::store::{Indexer, LoadError, PagedTable, Prefix, Sums, stored};
+use crate::store::{Indexer, LoadError, PagedTable, Prefix, Readings, Sums, stored};
 
 /// The latest restore of a phone's words that this relay has heard of.
 #[derive(Serialize, Deserialize)]
@@ -123,6 +123,12 @@ impl Members {
     pub fn has(&self, phone: &PhoneId) -> bool {
         // Only members' hellos are kept, and most callers go on to read the hello.
         self.hellos.get(phone).is_some() || self.table.get(phone).is_some()
+    }
+
+    /// What the phone's hello needs.
+    pub fn read_ahead(&self, phone: PhoneId, readings: &mut Readings) {
+        self.hellos.read_ahead(phone, readings);
+        self.restores.read_ahead(phone, readings);
     }
 
     pub fn has_any(&self) -> bool {

@@ -5,6 +5,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::hash::Hash;
 use std::ops::RangeBounds;
+use std::sync::Arc;
 
 use elsa::FrozenMap;
 use foldhash::fast::RandomState;
@@ -12,6 +13,7 @@ use tallyfern_replica::StateView;
 
 use super::paging::read_mark;
 use super::prefix::Prefix;
+use super::source::{Ahead, Reader, Source};
 use super::unstored::Unstored;
 use super::{LoadError, still_readable};
 
@@ -23,19 +25,14 @@ const READ_BACK_FACTOR: usize = 24;
 /// A sweep visits every value, so below that bound the tables take turns.
 const CALLS_PER_SWEEP: usize = 10;
 
-/// Gives an empty value for a key that is not stored.
-type Reader<K, V> = fn(&StateView, Prefix, &K) -> Result<V, LoadError>;
-
 pub(super) struct Cache<K, V> {
-    prefix: Prefix,
-    read: Reader<K, V>,
     residents: FrozenMap<K, Box<Resident<V>>, RandomState>,
     /// In this turn.
     changed: Vec<K>,
     /// All are resident.
     unstored: Unstored<K>,
     /// Holds every value that is not resident.
-    state: StateView,
+    source: Arc<Source<K, V>>,
     /// The table has had no value in this term.
     is_unused: bool,
     uses: Cell<u64>,
@@ -65,12 +62,10 @@ impl<V> Resident<V> {
 impl<K: Copy + Ord + Hash, V: Default> Cache<K, V> {
     pub fn open(state: &StateView, prefix: Prefix, read: Reader<K, V>) -> Result<Self, LoadError> {
         Ok(Self {
-            prefix,
-            read,
             residents: FrozenMap::default(),
             changed: Vec::new(),
             unstored: Unstored::default(),
-            state: state.clone(),
+            source: Source::new(state, prefix, read).into(),
             is_unused: false,
             uses: Cell::new(0),
             earlier_uses: VecDeque::new(),
@@ -81,16 +76,25 @@ impl<K: Copy + Ord + Hash, V: Default> Cache<K, V> {
 
     /// For a table that many relays never use. Even a read in vain asks each of the store's filters.
     pub fn often_unused(self) -> Result<Self, LoadError> {
-        let is_unused = self.state.scan(&[self.prefix as u8]).next().transpose()?.is_none();
+        let is_unused = self.state().scan(&[self.prefix() as u8]).next().transpose()?.is_none();
         Ok(Self { is_unused, ..self })
     }
 
     pub fn prefix(&self) -> Prefix {
-        self.prefix
+        self.source.prefix
     }
 
     pub fn state(&self) -> &StateView {
-        &self.state
+        &self.source.state
+    }
+
+    pub fn ahead(&self) -> Ahead<K, V> {
+        Ahead::of(&self.source)
+    }
+
+    /// Unless the value needs no read.
+    pub fn ahead_for(&self, key: &K) -> Option<Ahead<K, V>> {
+        (!self.is_unused && self.residents.get(key).is_none()).then(|| self.ahead())
     }
 
     pub fn try_get(&self, key: &K) -> Result<&V, LoadError> {
@@ -157,7 +161,7 @@ impl<K: Copy + Ord + Hash, V: Default> Cache<K, V> {
 
     /// See [`super::AnyTable::page_out`].
     pub fn page_out(&mut self, state: &StateView, its_mark: u64, most: usize) -> bool {
-        self.state = state.clone();
+        self.source = self.source.in_later(state).into();
         self.unstored.forget_up_to(its_mark);
         self.calls += 1;
         self.earlier_uses.push_back(self.uses.get());
@@ -188,7 +192,7 @@ impl<K: Copy + Ord + Hash, V: Default> Cache<K, V> {
     }
 
     fn read(&self, key: &K) -> Result<V, LoadError> {
-        if self.is_unused { Ok(V::default()) } else { (self.read)(&self.state, self.prefix, key) }
+        if self.is_unused { Ok(V::default()) } else { self.source.read(key) }
     }
 
     /// A key that is not resident gets an empty value.

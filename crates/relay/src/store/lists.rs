@@ -11,10 +11,15 @@ use serde::de::DeserializeOwned;
 use tallyfern_replica::{Batch, StateView};
 
 use super::cache::Cache;
-use super::{AnyTable, Groups, LoadError, Prefix, read_all, read_one, still_readable, write_one};
+use super::{
+    AnyTable, Groups, LoadError, Prefix, Readings, read_all, read_one, still_readable, write_one,
+};
 
 /// This is part of the stored format.
 const PAGE_ITEMS: usize = 8;
+
+/// Few phones have more payments to deal with in a wake.
+const ITEMS_READ_AHEAD: usize = 32;
 
 pub(crate) struct Lists<K, T>(Cache<K, List<T>>);
 
@@ -100,6 +105,16 @@ where
             items.sort_unstable();
             items.iter().eq(wanted.of(key))
         })
+    }
+}
+
+impl<K: Copy + Ord + Hash + Send + 'static, T: Copy + Send + 'static> Lists<K, T> {
+    /// If the list has to be read, the reading thread then gives `follow` its first items.
+    pub fn read_ahead(&self, key: K, follow: impl Fn(T) + Send + 'static, readings: &mut Readings) {
+        let first = |it: &List<T>| Vec::from_iter(it.places.keys().copied().take(ITEMS_READ_AHEAD));
+        if let Some(ahead) = self.0.ahead_for(&key) {
+            readings.add(move || ahead.read(key, first).into_iter().flatten().for_each(follow));
+        }
     }
 }
 

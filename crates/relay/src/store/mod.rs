@@ -17,6 +17,7 @@ mod prefix;
 #[cfg(test)]
 pub(crate) mod rig;
 mod roster;
+mod source;
 mod sums;
 mod survey;
 mod table;
@@ -39,6 +40,7 @@ pub(crate) use self::paging::{Paging, read_mark};
 pub use self::pieces::whole_record;
 pub use self::prefix::Prefix;
 pub(crate) use self::roster::Roster;
+pub(crate) use self::source::Readings;
 pub(crate) use self::sums::Sums;
 pub(crate) use self::survey::Survey;
 pub(crate) use self::table::{Table, read_all, read_one, read_record, write_one};

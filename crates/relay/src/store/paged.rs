@@ -15,7 +15,7 @@ use super::pieces::write_in_pieces;
 use super::prefix::Prefix;
 use super::roster::Roster;
 use super::table::{read_record, read_with_pieces, with_row};
-use super::{AnyTable, Indexer, LoadError, still_readable};
+use super::{AnyTable, Indexer, LoadError, Readings, still_readable};
 use crate::invariants::{Broken, holds};
 
 /// Whether a record only waits, so that a new leader need not read it.
@@ -23,7 +23,8 @@ type IsResting<V> = fn(&V) -> bool;
 
 pub(crate) struct PagedTable<K, V> {
     records: Cache<K, Row<V>>,
-    is_in_pieces: bool,
+    /// Which records go in pieces, if any do.
+    goes_in_pieces: Option<fn(&V) -> bool>,
     /// The keys of the records that do not rest, as of the last turn.
     active: Option<(Roster<K>, IsResting<V>)>,
 }
@@ -54,13 +55,13 @@ where
 {
     pub fn open(state: &StateView, prefix: Prefix) -> Result<Self, LoadError> {
         let records = Cache::open(state, prefix, Row::read)?;
-        Ok(Self { records, is_in_pieces: false, active: None })
+        Ok(Self { records, goes_in_pieces: None, active: None })
     }
 
     /// For records that can be large. Only what has changed of them is written, and so no write
-    /// comes without a read.
-    pub fn in_pieces(self) -> Self {
-        Self { is_in_pieces: true, ..self }
+    /// comes without a read. `which` must say the same of a record for all its life.
+    pub fn in_pieces(self, which: fn(&V) -> bool) -> Self {
+        Self { goes_in_pieces: Some(which), ..self }
     }
 
     /// See [`Cache::often_unused`].
@@ -124,7 +125,8 @@ where
     }
 
     fn put(&mut self, key: K, record: Option<V>) {
-        let pieces = self.is_in_pieces.then(|| std::mem::take(&mut self.records.edit(&key).pieces));
+        let pieces =
+            self.goes_in_pieces.map(|_| std::mem::take(&mut self.records.edit(&key).pieces));
         self.records.put(key, Row { record, pieces: pieces.unwrap_or_default() });
     }
 
@@ -214,6 +216,30 @@ where
     }
 }
 
+impl<K: Copy + Ord + Hash + Send + 'static, V: Send + 'static> PagedTable<K, V> {
+    pub fn read_ahead(&self, key: K, readings: &mut Readings) {
+        self.read_ahead_and(key, |_| (), readings);
+    }
+
+    /// If the record has to be read, the reading thread then shows it to `follow`.
+    pub fn read_ahead_and(
+        &self,
+        key: K,
+        follow: impl FnOnce(&V) + Send + 'static,
+        readings: &mut Readings,
+    ) {
+        if let Some(ahead) = self.records.ahead_for(&key) {
+            readings.add(move || _ = ahead.read(key, |row| row.record.as_ref().map(follow)));
+        }
+    }
+
+    /// For keys that only the reading thread will know.
+    pub fn reader(&self) -> impl Fn(K) + Send + use<K, V> {
+        let ahead = self.records.ahead();
+        move |key| _ = ahead.read(key, |_| ())
+    }
+}
+
 /// A table of keys alone is an index that is written without being read.
 impl<K: Copy + Ord + Hash + Serialize + DeserializeOwned> PagedTable<K, ()> {
     pub fn has_just(&self, mut keys: BTreeSet<K>) -> bool {
@@ -232,7 +258,7 @@ where
 
     #[cfg(test)]
     fn prefixes(&self) -> Vec<Prefix> {
-        let own = [self.prefix()].into_iter().chain(self.is_in_pieces.then_some(Prefix::Pieces));
+        let own = [self.prefix()].into_iter().chain(self.goes_in_pieces.map(|_| Prefix::Pieces));
         self.active.iter().map(|(roster, _)| roster.prefix()).chain(own).collect()
     }
 
@@ -243,7 +269,8 @@ where
     fn write_changes(&mut self, batch: &mut Batch) {
         let prefix = self.prefix();
         self.records.take_changes(|key, Row { record, pieces }| {
-            with_row(prefix, &key, record.as_ref(), |row| match self.is_in_pieces {
+            let is_cut = self.goes_in_pieces.is_some_and(|it| record.as_ref().is_none_or(it));
+            with_row(prefix, &key, record.as_ref(), |row| match is_cut {
                 true => write_in_pieces(batch, row, pieces),
                 false => batch.push(row),
             });
@@ -266,6 +293,7 @@ where
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
     use super::*;
     use crate::store::cache::READ_BACK_CALLS;
@@ -294,10 +322,13 @@ mod tests {
     #[test]
     fn a_small_change_to_a_large_record_is_a_small_write_and_its_pieces_go_with_it() {
         let list = |length: u32| {
-            BTreeSet::from_iter((0..length).map(|it| tallyfern_wire::crypto::sha256(&it.to_le_bytes())))
+            BTreeSet::from_iter(
+                (0..length).map(|it| tallyfern_wire::crypto::sha256(&it.to_le_bytes())),
+            )
         };
         let mut rig = Rig::default();
-        let mut table = PagedTable::open(&rig.state(), Prefix::Channels).unwrap().in_pieces();
+        let mut table =
+            PagedTable::open(&rig.state(), Prefix::Channels).unwrap().in_pieces(|_| true);
         for length in [8000, 8001, 5, 3000] {
             table.insert(7u8, list(length));
             (0..3).for_each(|_| rig.end_turn(&mut table));
@@ -313,6 +344,34 @@ mod tests {
         rig.commit(&mut table);
         table.insert(7, list(8001));
         assert!(crate::store::take_changes(&mut table).bytes() < 8000 * 32 / 20);
+    }
+
+    #[test]
+    fn a_record_that_was_read_ahead_is_not_read_again_and_never_outlasts_a_change() {
+        static DECODED: AtomicUsize = AtomicUsize::new(0);
+        #[derive(Serialize, serde::Deserialize)]
+        #[serde(from = "u8")]
+        struct Counted(u8);
+        impl From<u8> for Counted {
+            fn from(number: u8) -> Self {
+                DECODED.fetch_add(1, Relaxed);
+                Self(number)
+            }
+        }
+        let mut rig = Rig::default();
+        let mut table = PagedTable::open(&rig.state(), Prefix::Mail).unwrap();
+        (0..3u8).for_each(|key| table.insert(key, Counted(0)));
+        (0..3).for_each(|_| rig.end_turn(&mut table));
+        let [mut in_time, mut late] = [(); 2].map(|()| Readings::default());
+        (0..2).for_each(|key| table.read_ahead(key, &mut in_time));
+        table.read_ahead(2, &mut late);
+        in_time.make();
+        assert_eq!((table.get(&0).unwrap().0, DECODED.load(Relaxed)), (0, 2));
+
+        (1..3).for_each(|key| table.insert(key, Counted(9)));
+        (0..3).for_each(|_| rig.end_turn(&mut table));
+        late.make();
+        assert_eq!((residents(&table), [1, 2].map(|it| table.get(&it).unwrap().0)), (0, [9, 9]));
     }
 
     #[test]

@@ -44,7 +44,7 @@ pub enum Prefix {
     Addresses = b'a',
     BooksByDay = b'b',
     Channels = b'c',
-    /// Of the channels that are too large to be written whole.
+    /// Of the phones' channels that are too large to be written whole.
     Pieces = b'P',
     BooksByChannel = b'd',
     Archive = b'e',

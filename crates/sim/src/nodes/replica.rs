@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
+use tallyfern_admin::Load;
 use tallyfern_chain::{ChainEvent, Cursor};
 use tallyfern_net::{ConnectionId, Event as LinkEvent, LastTalk, LinkId};
 use tallyfern_relay::{self as relay, Gate, Node, Output, Proposal, Relay, Sentry, Settings};
@@ -318,6 +319,8 @@ impl ReplicaNode {
         let is_due = |term: &&mut Term| term.turn_at_ms.is_some_and(|at_ms| at_ms <= env.now_ms());
         let Some(term) = self.term.as_mut().filter(is_due) else { return };
         term.turn_at_ms = None;
+        let logic_percent = if env.weather.overloads > 0.0 { 100 } else { 0 };
+        term.relay.set_load(Load { logic_percent, cores_percent: 0 });
         term.handle_inputs(env, env.now_ms() - self.started_ms);
         if env.chance(env.weather.overloads) {
             term.relay.handle(env.now_ms() - self.started_ms, relay::Input::Overloaded);

@@ -2,7 +2,8 @@
 
 use std::cell::Cell;
 
-use tallyfern_sim::World;
+use tallyfern_sim::{Shape, World};
+use tallyfern_wallet::{Event, Expiry};
 
 use crate::assert_within_limits;
 use crate::traffic::Traffic;
@@ -31,5 +32,31 @@ fn relays_do_no_more_for_a_payment_than_their_best_so_far() {
             ("bytes that leaders write", bytes, 12_000.0),
             ("allocations of leaders' logic", ALLOCATIONS.get(), 720.0),
         ],
+    );
+}
+
+#[test]
+fn a_payer_with_thousands_of_holds_has_only_what_changes_written() {
+    const HOLDS: usize = 3000;
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    let bytes_for = |world: &mut World, payments: usize| {
+        let before = written(world)[1];
+        (0..payments).for_each(|_| _ = world.pay(0, 1, 200, Expiry::After(2000)).unwrap());
+        world.wake(0);
+        world.run_until_quiet();
+        world.sleep(0);
+        written(world)[1] - before
+    };
+    bytes_for(&mut world, HOLDS);
+    world.kill_relay(0);
+    world.start_relay(0);
+    world.run_until_quiet();
+    let (one_more, whole) = (bytes_for(&mut world, 1), HOLDS as u64 * 38);
+    println!("{one_more} bytes for one more payment, beside holds that take {whole}");
+    assert!(one_more < whole / 3);
+    world.finish();
+    assert_eq!(
+        world.events(1).filter(|it| matches!(it, Event::Received { .. })).count(),
+        HOLDS + 1
     );
 }

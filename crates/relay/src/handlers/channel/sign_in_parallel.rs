@@ -4,52 +4,16 @@
 //! while later ones are decided. All decisions stay on one thread and in order, so the number of
 //! cores changes no result.
 
-use foldhash::HashSet;
 use tallyfern_channel::{Channel, Examined, Violation};
 use tallyfern_wire::channel::{Changes, Presigned, Step};
 use tallyfern_wire::peer::ToPeer;
-use tallyfern_wire::phone::{ToPhone, ToRelay};
-use tallyfern_wire::{ConnectionId, Tag, frame};
+use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::{ConnectionId, Tag};
 
 use crate::borrows::SignInParallelHandler;
-use crate::io::{Input, Node};
 use crate::parts::signatures::Counterparty;
 
 impl SignInParallelHandler<'_> {
-    /// Begins on the first step for each channel, if the turn is a large one.
-    pub fn examine_steps(&mut self, inputs: &[Input]) {
-        if !self.signatures.begin_turn(inputs.len()) {
-            return;
-        }
-        let mut seen = HashSet::default();
-        for input in inputs {
-            let Input::Frame { connection, bytes } = input else { continue };
-            for (tag, step) in self.steps_in(*connection, bytes) {
-                let is_signed = step.splits.is_some() || step.commitment.is_some();
-                if seen.insert(tag) && is_signed && self.channels.open(&tag).is_some() {
-                    self.signatures.examine_ahead(tag, &self.channels.seen(&tag).channel, *step);
-                }
-            }
-        }
-    }
-
-    fn steps_in(&self, connection: ConnectionId, bytes: &[u8]) -> Vec<(Tag, Box<Step>)> {
-        let tag = self.sessions.get(&connection).and_then(|session| session.tag());
-        match (self.servers.get(&connection), tag) {
-            (Some(Node::Relay(_)), _) => (frame::messages(bytes).into_iter().flatten())
-                .filter_map(
-                    |it| if let ToPeer::Step(tag, step) = it { Some((tag, step)) } else { None },
-                )
-                .collect(),
-            (None, Some(tag)) => (frame::messages(bytes).into_iter().flatten())
-                .filter_map(
-                    |it| if let ToRelay::Step(step) = it { Some((tag, step)) } else { None },
-                )
-                .collect(),
-            _ => Vec::new(),
-        }
-    }
-
     /// For an open channel.
     pub fn examined(&mut self, tag: Tag, step: Step) -> Examined {
         let known = self.signatures.take_examined(&tag, &step);

@@ -6,3 +6,4 @@ mod greet_phone;
 mod link_peer;
 mod refuse_phone;
 mod time_waits;
+mod work_ahead;

@@ -8,7 +8,7 @@ use tallyfern_wire::{PhoneId, Tag};
 
 use super::record::{ChannelRecord, Phase};
 use crate::invariants::{Broken, holds};
-use crate::store::{Indexer, Lists, LoadError, PagedTable, Prefix, Roster, Sums, stored};
+use crate::store::{Indexer, Lists, LoadError, PagedTable, Prefix, Readings, Roster, Sums, stored};
 use crate::upgrade::is_obsolete;
 
 type Records = PagedTable<Tag, ChannelRecord>;
@@ -72,6 +72,11 @@ impl ChannelIndex {
 
     pub fn current(&self, phone: &PhoneId) -> Option<Tag> {
         self.current.get(phone).copied()
+    }
+
+    pub fn read_current_ahead(&self, phone: PhoneId, table: &Records, readings: &mut Readings) {
+        let read = table.reader();
+        self.current.read_ahead_and(phone, move |&tag| read(tag), readings);
     }
 
     /// With no effect on what stays in memory.

@@ -24,7 +24,9 @@ pub(crate) use self::record::{ChannelRecord, Party, Phase};
 use crate::invariants::{Broken, holds};
 use crate::parts::recent::Recent;
 use crate::parts::towers::GrantRound;
-use crate::store::{Groups, Indexer, LoadError, PagedTable, Prefix, Survey, stored, tags_at};
+use crate::store::{
+    Groups, Indexer, LoadError, PagedTable, Prefix, Readings, Survey, stored, tags_at,
+};
 
 /// Channels, each with the relay's share of it.
 pub(crate) type Shares = Vec<(Tag, Money)>;
@@ -75,7 +77,9 @@ impl PhaseIndex {
 impl Channels {
     pub fn load(state: &StateView, indexer: &Indexer) -> Result<(Self, Survey<Tag>), LoadError> {
         let is_resting = |it: &ChannelRecord| it.phone().is_some() && it.is_resting();
-        let table = PagedTable::open(state, Prefix::Channels)?.in_pieces();
+        // A trunk's locks all change within a second, which the log's deltas carry better.
+        let has_holds = |it: &ChannelRecord| it.phone().is_some();
+        let table = PagedTable::open(state, Prefix::Channels)?.in_pieces(has_holds);
         let mut table = table.with_roster(Prefix::ActiveChannels, is_resting)?;
         let stored = ChannelIndex::open(state, &mut table, indexer)?;
         let mut survey = Survey { active: Vec::new(), last_relay: None };
@@ -115,6 +119,10 @@ impl Channels {
     /// The phone's channel that is open, or being spliced.
     pub fn current(&self, phone: &PhoneId) -> Option<Tag> {
         self.stored.current(phone)
+    }
+
+    pub fn read_ahead(&self, phone: PhoneId, readings: &mut Readings) {
+        self.stored.read_current_ahead(phone, &self.table, readings);
     }
 
     pub fn all_current(&self) -> impl Iterator<Item = Tag> {

@@ -31,7 +31,7 @@ use crate::effects::Due;
 use crate::invariants::{Broken, holds};
 use crate::parts::leftovers::Leftovers;
 pub(crate) use crate::store::LetterKey;
-use crate::store::{Indexer, LoadError, PagedTable, Prefix, Survey, Table, stored};
+use crate::store::{Indexer, LoadError, PagedTable, Prefix, Readings, Survey, Table, stored};
 
 /// A relay can have this many letters in a full mailbox, so that no other can shut it out.
 const ASSURED_LETTERS: usize = 1000;
@@ -144,6 +144,11 @@ impl Mailboxes {
 
     pub fn first_expiry(&self, payee: &PhoneId) -> Option<Height> {
         self.index.by_payee().of(payee).next().map(|&(expiry, ..)| expiry)
+    }
+
+    pub fn read_ahead(&self, payee: PhoneId, readings: &mut Readings) {
+        let read = self.table.reader();
+        self.index.by_payee().read_ahead(payee, move |(_, key, _)| read(key), readings);
     }
 
     pub fn count_for(&self, payee: &PhoneId) -> usize {

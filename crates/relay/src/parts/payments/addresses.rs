@@ -10,7 +10,7 @@ use tallyfern_wire::forwarding::Bucket;
 use tallyfern_wire::payment::{Notice, SpareKey};
 
 use crate::invariants::{Broken, holds};
-use crate::store::{Indexer, LoadError, PagedTable, Prefix, stored};
+use crate::store::{Indexer, LoadError, PagedTable, Prefix, Readings, stored};
 
 /// What it takes to send an undecided payment elsewhere.
 #[derive(Clone, Serialize, Deserialize)]
@@ -70,6 +70,10 @@ impl Addresses {
 
     pub fn get(&self, hash: &PaymentHash) -> Option<&Address> {
         self.table.get(hash)
+    }
+
+    pub fn read_ahead(&self, hash: PaymentHash, readings: &mut Readings) {
+        self.table.read_ahead(hash, readings);
     }
 
     pub fn in_bucket(&self, bucket: Bucket) -> Vec<PaymentHash> {

@@ -35,7 +35,7 @@ use crate::effects::Due;
 use crate::invariants::{Broken, holds};
 use crate::parts::channels::Channels;
 use crate::parts::leftovers::Leftovers;
-use crate::store::{Indexer, LoadError, PagedTable, Prefix, Survey, stored};
+use crate::store::{Indexer, LoadError, PagedTable, Prefix, Readings, Survey, stored};
 
 /// Unfinished payments of one payer.
 const CROWD: usize = 64;
@@ -121,6 +121,14 @@ impl Payments {
 
     pub fn of(&self, payer: PhoneId) -> impl Iterator<Item = &Payment> {
         self.index.by_payer().of(&payer).filter_map(|hash| self.table.get(hash))
+    }
+
+    pub fn read_ahead(&self, hash: PaymentHash, readings: &mut Readings) {
+        self.table.read_ahead(hash, readings);
+    }
+
+    pub fn read_ahead_of(&self, payer: PhoneId, readings: &mut Readings) {
+        self.index.by_payer().read_ahead(payer, self.table.reader(), readings);
     }
 
     pub fn count_of(&self, payer: &PhoneId) -> usize {

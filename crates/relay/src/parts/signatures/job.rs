@@ -5,12 +5,17 @@ use std::sync::{Arc, LazyLock, Mutex};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// They keep ahead of the one thread that decides.
-const MAX_THREADS: usize = 3;
+const MAX_THREADS: usize = 4;
 static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let pool = ThreadPoolBuilder::new().num_threads(cores.min(MAX_THREADS));
     pool.thread_name(|_| "signer".into()).build().expect("threads can be started")
 });
+
+/// For work whose result nobody waits for.
+pub(super) fn run_beside(work: impl FnOnce() + Send + 'static) {
+    POOL.spawn_fifo(work);
+}
 
 /// Whichever thread gets to it first does it, so the logic never waits in the pool's line.
 pub(crate) struct Job<T>(Arc<Mutex<Stage<T>>>);

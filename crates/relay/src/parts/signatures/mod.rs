@@ -1,4 +1,4 @@
-//! The signatures that are being checked or made for a turn, on several cores if it is a large one.
+//! The costly work of a turn, which other cores share if the turn is large or the logic is busy.
 
 mod job;
 
@@ -7,15 +7,18 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use tallyfern_channel::{Channel, Examined, SignedPlan};
 use tallyfern_wire::channel::{Presigned, Step};
+use tallyfern_wire::crypto::{DhKey, DhPublic, Secret};
+use tallyfern_wire::payment::{Face, Notice};
 use tallyfern_wire::{ConnectionId, RelayId, Tag};
 
-use self::job::Job;
+use self::job::{Job, run_beside};
+use crate::store::Readings;
 
 /// A turn with so many inputs shares its work, and any other from so many proposals and drafts on.
 /// Less is not worth waking threads for.
 const SHARED_FROM: (usize, usize) = (128, 32);
-/// Past this, the steps that were examined and never taken are dropped.
-const MAX_EXAMINED: usize = 4096;
+/// Past this, the results that were never taken are dropped.
+const MAX_UNTAKEN: usize = 4096;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Counterparty {
@@ -42,21 +45,36 @@ type Draft = (Tag, ConnectionId, Signing<Step>);
 
 #[derive(Default)]
 pub(crate) struct Signatures {
+    is_logic_busy: bool,
     is_sharing: bool,
     /// A step for each channel. One that waits for a reveal outlasts its turn.
     examined: HashMap<Tag, Job<Examined>>,
+    /// By each notice's ephemeral key.
+    notice_keys: HashMap<DhPublic, Job<Option<Secret>>>,
     /// Of this turn.
     plans: Vec<Plan>,
     drafts: Vec<Draft>,
 }
 
 impl Signatures {
+    pub fn set_logic_busy(&mut self, is_busy: bool) {
+        self.is_logic_busy = is_busy;
+    }
+
+    pub fn is_logic_busy(&self) -> bool {
+        self.is_logic_busy
+    }
+
+    pub fn is_sharing(&self) -> bool {
+        self.is_sharing
+    }
+
     /// Tells whether the turn shares its work.
     pub fn begin_turn(&mut self, inputs: usize) -> bool {
-        if self.examined.len() > MAX_EXAMINED {
+        if self.examined.len() > MAX_UNTAKEN {
             self.examined.clear();
         }
-        self.is_sharing = inputs >= SHARED_FROM.0;
+        self.is_sharing = self.is_logic_busy || inputs >= SHARED_FROM.0;
         self.is_sharing
     }
 
@@ -76,6 +94,28 @@ impl Signatures {
         self.examined.remove(tag).map(Job::finish).filter(|it| it.step() == step)
     }
 
+    pub fn open_ahead(&mut self, notice: &Notice, link_key: &Arc<DhKey>) {
+        if self.notice_keys.len() > MAX_UNTAKEN {
+            self.notice_keys.clear();
+        }
+        self.notice_keys.entry(notice.ephemeral()).or_insert_with(|| {
+            let (ephemeral, link_key) = (notice.ephemeral(), link_key.clone());
+            Job::start(move || Notice::key_for(&link_key, &ephemeral))
+        });
+    }
+
+    /// `None` also for a notice that was sealed to another of the relay's keys.
+    pub fn take_notice_key(&mut self, notice: &Notice, face: Face) -> Option<Secret> {
+        let key = self.notice_keys.remove(&notice.ephemeral())?.finish();
+        key.filter(|&key| notice.open_with(key, face).is_some())
+    }
+
+    pub fn read_ahead(&self, readings: Readings) {
+        if !readings.is_empty() {
+            run_beside(|| readings.make());
+        }
+    }
+
     pub fn add_plan(
         &mut self,
         (tag, channel): (Tag, &Arc<Channel>),
@@ -93,6 +133,11 @@ impl Signatures {
 
     pub fn has_just_drafted_for(&self, connection: ConnectionId) -> bool {
         self.drafts.last().is_some_and(|(_, to, _)| *to == connection)
+    }
+
+    /// The channels that have had a draft or a plan in this turn.
+    pub fn signed_channels(&self) -> Vec<Tag> {
+        self.drafts.iter().map(|it| it.0).chain(self.plans.iter().map(|it| it.0)).collect()
     }
 
     /// The logic first does what the pool has not got to, from the other end.
