@@ -1,39 +1,50 @@
 #!/usr/bin/env bash
-# Builds target/servers/tallyfern, with its code laid out by a profile of a short run on this machine.
-# Servers then use 8% less CPU than with a release build (journal 2902).
-# It needs an llvm-profdata as new as rustc's LLVM: rustup's component llvm-tools, or Debian's llvm-N.
+# Builds target/servers/tallyfern: optimized as a whole, and by a profile of a short storm on this machine.
+# It needs an llvm-profdata as new as rustc's LLVM: rustup's component llvm-tools, or one on the PATH.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 host=$(rustc --print host-tuple)
 llvm=$(rustc -vV | sed -n 's/^LLVM version: \([0-9]*\).*/\1/p')
 if ! profdata=$(command -v "$(rustc --print sysroot)/lib/rustlib/$host/bin/llvm-profdata" ||
-    command -v "llvm-profdata-$llvm"); then
+    command -v "llvm-profdata-$llvm" || command -v llvm-profdata); then
     echo "llvm-profdata is missing: run 'rustup component add llvm-tools', or install llvm-$llvm" >&2
     exit 2
 fi
 
 out=$PWD/target/servers
-scratch=$(mktemp -d)
-trap 'rm -rf "$scratch"' EXIT
+built=$out/$host/servers/tallyfern
+training=$out/training
+rm -rf "$training"
+mkdir -p "$training"
 
+step() { printf '[%d:%02d] %s\n' $((SECONDS / 60)) $((SECONDS % 60)) "$1"; }
+
+# The first argument is the kind of link-time optimization, and the others are flags for every crate.
 build() {
-    local IFS=$'\x1f'
+    local lto=$1 IFS=$'\x1f'
+    shift
+    # Functions' names depend on the profile, so both builds use the same one.
     # With a target named, build scripts get none of the flags.
-    CARGO_ENCODED_RUSTFLAGS="$*" cargo build --locked --release -p tallyfern --target "$host" --target-dir "$out"
+    CARGO_ENCODED_RUSTFLAGS="$*" TALLYFERN_BUILT_FOR_SERVERS=1 cargo rustc --locked --profile servers \
+        -p tallyfern --bin tallyfern --target "$host" --target-dir "$out" -- "-Clto=$lto"
 }
-built=$out/$host/release/tallyfern
 
+step "1 of 3: building a program that counts what it does"
 # The run kills its servers, so their counters must be in the file all along, which rules out
 # profiling values. Bitcoin's consensus library links only if its unused code is dropped.
-build -Cprofile-generate -Cllvm-args=-runtime-counter-relocation -Cllvm-args=-disable-vp \
+build thin -Cprofile-generate -Cllvm-args=-runtime-counter-relocation -Cllvm-args=-disable-vp \
     -Clink-arg=-Wl,--gc-sections
-export LLVM_PROFILE_FILE=$scratch/%p%c.profraw
-"$built" generate --phones 3000 --cycle-s 240 --relays 3 --towers 3 --rate 200 --merchants 2 \
-    --seconds 30 --rtt-ms 300 >"$scratch/script.jsonl"
-"$built" run "$scratch/script.jsonl" --out "$scratch/run"
 
-"$profdata" merge -o "$scratch/merged.profdata" "$scratch"/*.profraw
-build "-Cprofile-use=$scratch/merged.profdata" -Cllvm-args=-disable-vp
+step "2 of 3: playing a storm, whose files are in $training"
+export LLVM_PROFILE_FILE=$training/%p%c.profraw
+"$built" generate --phones 4000 --cycle-s 40 --relays 2 --towers 4 --rate 230 --merchants 1 \
+    --merchant-share 0.1 --seconds 45 --rtt-ms 300 >"$training/script.jsonl"
+timeout --verbose 15m "$built" run "$training/script.jsonl" --out "$training/run"
+"$profdata" merge -o "$training/merged.profdata" "$training"/*.profraw
+
+step "3 of 3: building the program by those counts; its last part is silent for several minutes"
+build fat "-Cprofile-use=$training/merged.profdata" -Cllvm-args=-disable-vp
 cp "$built" "$out/tallyfern"
-echo "Built $out/tallyfern"
+rm -rf "$training"
+step "built $out/tallyfern"

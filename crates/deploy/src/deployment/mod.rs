@@ -248,6 +248,10 @@ impl Deployment {
         NodeList::new(&self.state.plan, |node| self.access(node), places)
     }
 
+    pub fn is_rehearsal(&self) -> bool {
+        self.state.hosting.is_rehearsal
+    }
+
     pub fn shape(&self) -> &Shape {
         &self.state.plan.shape
     }

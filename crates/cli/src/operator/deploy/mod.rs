@@ -23,9 +23,11 @@ use tallyfern_wire::{GroupId, RelayId, TowerId};
 use super::{block_on, headings, table, winding};
 use crate::groups::Group;
 use crate::local;
-use crate::terminal::{count, money, say, shell_word};
+use crate::terminal::{count, money, say, shell_word, warn};
 
 const FIRST_PORT: u16 = 7000;
+/// `tools/build-for-servers.sh` tells the compiler so.
+const IS_BUILT_FOR_SERVERS: bool = option_env!("TALLYFERN_BUILT_FOR_SERVERS").is_some();
 
 pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
     let open = || Deployment::open(&options.data);
@@ -44,6 +46,12 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
         Command::CheckDisk { disk } => check_disk(disk)?,
         Command::Apply { .. } | Command::ReplaceSite { .. } => {
             let mut deployment = open()?;
+            if !IS_BUILT_FOR_SERVERS && !deployment.is_rehearsal() {
+                warn(
+                    "The hosts get a copy of this program, which was not built for servers. The sizing \
+                     guide counts on the one that tools/build-for-servers.sh builds, which takes less CPU.",
+                );
+            }
             for setting in deployment.record_settings()? {
                 say(format_args!("The plan now has {setting}"))?;
             }
