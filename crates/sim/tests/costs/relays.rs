@@ -56,7 +56,7 @@ fn a_payer_with_thousands_of_holds_has_only_what_changes_written() {
     assert!(one_more < whole / 3);
     world.finish();
     assert_eq!(
-        world.events(1).filter(|it| matches!(it, Event::Received { .. })).count(),
+        world.events(1).filter(|it| matches!(it, Event::Received { amount: 200, .. })).count(),
         HOLDS + 1
     );
 }
