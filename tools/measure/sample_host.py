@@ -27,17 +27,10 @@ OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 def machine() -> dict[str, Any]:
     ticks = read(Path("/proc/stat")).split()[1:]
-    rows = [row.split() for row in read(Path("/proc/net/snmp")).splitlines()]
-    counts = {
-        names[0] + name: int(value)
-        for names, values in zip(rows[::2], rows[1::2], strict=True)
-        for name, value in zip(names[1:], values[1:], strict=True)
-    }
+    sent = Path("/sys/class/net").glob("*/statistics/tx_packets")
     return {
         "cpu_s": {state: int(it) * TICK_S for state, it in zip(CPU_STATES, ticks, strict=False)},
-        "segments": counts["Tcp:OutSegs"],
-        "resent": counts["Tcp:RetransSegs"],
-        "datagrams": counts["Udp:OutDatagrams"],
+        "packets": {path.parts[-3]: int(read(path)) for path in sent},
     }
 
 
