@@ -1,5 +1,7 @@
 # Only the host proposes, and a proposal is binding
 
+**Partly overturned** by [300](300-three-exchanges.md).
+
 ## Problem
 
 A phone can lose coverage at any message. If both sides can start an update, two can collide. If an

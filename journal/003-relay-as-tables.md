@@ -1,5 +1,7 @@
 # The relay replicates records, not commands
 
+**Partly overturned** by [3020](3020-stored-indexes.md).
+
 ## Problem
 
 Three replicas must agree, and signatures are most of a relay's work.

@@ -1,5 +1,7 @@
 # A backup that costs an update nothing
 
+**Partly overturned** by [2070](2070-a-diary-at-the-towers.md).
+
 ## Problem
 
 A lost phone must come back from its words. The plan was an encrypted copy of the wallet, sent to the

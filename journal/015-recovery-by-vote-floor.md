@@ -1,5 +1,7 @@
 # R17 without copying logs outside Raft
 
+**Partly overturned** by [2170](2170-two-replicas-as-a-pair.md).
+
 ## Problem
 
 R17 as first written keeps a restarted replica from voting or acknowledging until it *holds* the most

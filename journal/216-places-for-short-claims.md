@@ -1,5 +1,7 @@
 # Places for short claims
 
+**Overturned** by [2000](2000-one-long-claim-window.md).
+
 A relay could take the preimages of many claims with short windows, let their payees sleep, and publish them all at once. A test showed
 14 of 20 paid. The plan was a cap at the towers, of (w − 3) × `block_txs` ÷ (4 × groups) for each relay: a claim record holds a
 place until its penalty record comes, and an unused place lapses at the payee's deadline.

@@ -1,5 +1,7 @@
 # The last microseconds of a command
 
+**Overturned** by [2112](2112-never-guess-a-repeat.md).
+
 **Problem.** A `pay` with no id that is killed between noting its success and exiting is paid again by its repeat: 2 of 6,084 killed
 commands (journal 256). The note was already one unsynced write, so we had taken the gap for as small as it could be.
 

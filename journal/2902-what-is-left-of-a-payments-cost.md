@@ -1,5 +1,7 @@
 # What is left of a payment's cost
 
+**Partly overturned** by [9001](9001-mimalloc-and-the-servers-build.md).
+
 **The targets of 2.0 ms and 25 kB are missed.** Four builds ran side by side, each with its own network, on 32 AMD EPYC cores and ext4 with no other work. Each of three rounds had a new seed.
 All audits were clean, and no payment was missed.
 

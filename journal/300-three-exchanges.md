@@ -1,5 +1,7 @@
 # Paid in three exchanges: locks in advance, and drafts that nobody has signed
 
+**Partly overturned** by [440](440-no-locks-in-advance.md).
+
 **Problem.** Wake to paid was five round trips: TCP, hello, releases, signatures, reveal. Datagrams remove the first. One of the other
 four had to go, with no rule weakened. A busy merchant took up to six.
 

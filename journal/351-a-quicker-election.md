@@ -1,5 +1,7 @@
 # A quicker election
 
+**Partly overturned** by [9131](9131-what-a-lost-site-cost.md).
+
 ## Problem
 
 A hung leader cost 0.65 to 0.85 s of election, by the index of its successor. A false election makes every phone dial again.

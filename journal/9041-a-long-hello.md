@@ -1,5 +1,7 @@
 # A long hello that nothing waits for
 
+**Partly overturned** by [9002](9002-a-long-hello-on-a-narrow-link.md).
+
 **Problem.** A hello had one datagram, and so three offers at most ([302](302-offers-in-the-hello.md)). With three of four taps made offline, 97% of the payments that a wake collects share it with an outbox, and most outboxes
 did not fit. In three sites at a round trip of 300 ms, an outbox alone was saved in 1,039 ms and one beside letters in 1,575 (p50, `tools/measure/calm_waits.py calm`). The floor is 650.
 

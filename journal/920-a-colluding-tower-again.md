@@ -1,5 +1,7 @@
 # A colluding tower, tried again on paper
 
+**Overturned** by [2020](2020-a-claim-record-takes-two-towers.md).
+
 Bug: K8. Not fixed, and nothing was built.
 
 A tower can open a claim record with the commitment that the relay shows it. The relay gives the record to that tower alone, and the payee loses coverage before it goes directly.

@@ -1,5 +1,7 @@
 # Five limits that were checked for a change of format
 
+**Partly overturned** by [2000](2000-one-long-claim-window.md).
+
 Not fixed. Each was judged on paper, and its test stays an expected failure.
 
 | Test | Way, and why it was not built |

@@ -95,9 +95,12 @@ The [manual](../README.md#documentation) tells what is true now. These are the k
 
 ## All entries
 
+[The index](index.md) lists them by subject. When you overturn an entry, put a line under its title that begins with `**Overturned** by` or `**Partly overturned** by`, and links to yours.
+
 | Numbers | Entries |
 | --- | --- |
 | 0 to 399 | The design, from the baseline ([000](000-baseline.md)) to 0.4.0 |
 | 400 to 1998 | Fixes: from 400 for 0.5.0, from 700 for 0.6.0, from 1000 for 0.6.1, and from 1400 for 0.6.2. [1999](1999-index-of-the-fixes-up-to-0.6.2.md) is their index |
 | 2000 to 3999 | 0.7.0 |
-| From 4000 | Fixes since 0.7.0 |
+| 4000 to 7999 | 0.8.0 |
+| From 8000 | 0.9.0 |
