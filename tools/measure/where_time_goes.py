@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 Line = dict[str, Any]
 STEPS = ("door", "commit", "trunk", "towers", "splice", "phone")
 KINDS = ("paid", "saved")
+ROLES = {"leader": "leaders", "relay": "followers", "tower": "towers", "chain": "the chain"}
 
 
 class Wait(NamedTuple):
@@ -81,7 +82,8 @@ def spent(host: Host, from_ms: int, until_ms: int) -> tuple[Counter[str], dict[i
             continue
         total["s"] += (after["unix_ms"] - before["unix_ms"]) / 1000
         total.update({key: it - before["cpu_s"][key] for key, it in after["cpu_s"].items()})
-        total.update({key: after[key] - before[key] for key in ("segments", "datagrams")})
+        for device, count in after["packets"].items():
+            total[f"by {device}"] += count - before["packets"].get(device, 0)
         for name, now in after["nodes"].items():
             then = before["nodes"].get(name, {})
             if then.get("pid") != now["pid"]:
@@ -131,7 +133,7 @@ def print_phase(waits: dict[str, list[Wait]], hosts: list[Host], span: tuple[int
     row("server", "leaders", *heads, cpu, f"paid: {'; '.join(STEPS)}")
     row(*["---"] * 6)
     leaders = {relay: name for name, (_, led) in by_host.items() for relay in led}
-    for name, (total, led) in by_host.items():
+    for name, (_, led) in by_host.items():
         leaders |= {it: name for it in led if led[it] > by_host[leaders[it]][1][it]}
     everything: Counter[str] = Counter()
     for name, (total, _) in by_host.items():
@@ -145,9 +147,9 @@ def print_phase(waits: dict[str, list[Wait]], hosts: list[Host], span: tuple[int
     def rate(key: str) -> float:
         return sum(total[key] / total["s"] for total, _ in by_host.values())
 
-    cores = ", ".join(f"{it}s {rate(it):.1f}" for it in ("leader", "relay", "tower", "chain"))
-    print(f"\nCores: {cores.replace('relays', 'followers')}.")
-    print(f"Sent a second: {rate('segments'):,.0f} segments, {rate('datagrams'):,.0f} datagrams.")
+    print(f"\nCores: {', '.join(f'{name} {rate(it):.1f}' for it, name in ROLES.items())}.")
+    devices = [key for key, count in everything.items() if key.startswith("by ") and count]
+    print(f"Packets a second: {', '.join(f'{rate(it):,.0f} {it}' for it in devices)}.")
     print(f"Steps to save: {mean_steps(everything, 'saved')}.")
     for kind, all_waits in waits.items():
         slowest = sorted(all_waits, key=lambda it: -it.ms)[: len(all_waits) // 100]
