@@ -1,5 +1,7 @@
 # A long hello on a link that has become narrow
 
+**Overturned** by [9340](9340-offers-are-risked-once.md).
+
 This overturns the 16 offers of [9041](9041-a-long-hello.md), and its end of "all or nothing".
 
 `a_full_outbox_does_not_keep_a_phone_on_a_narrow_link_from_being_paid` failed once in CI, and passed three times alone. Its script was then played four times for each

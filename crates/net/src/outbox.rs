@@ -8,6 +8,7 @@ use bytes::BytesMut;
 use tokio::sync::Notify;
 
 use crate::budget::{Budget, Share};
+use crate::datagram::CleanRun;
 use crate::framing::{put_frame, take_front};
 use crate::{CloseCause, Limits, Source};
 
@@ -33,6 +34,7 @@ struct Queue {
     peak_bytes: usize,
     share: Share,
     ending: Option<Ending>,
+    clean_run: Option<CleanRun>,
 }
 
 pub struct Outbox {
@@ -53,7 +55,13 @@ impl Outbox {
     pub fn new(limits: Limits, budget: Option<Arc<Budget>>) -> Arc<Self> {
         Arc::new_cyclic(|own| {
             let share = Share::new(budget.clone(), own.clone());
-            let queue = Queue { stream: BytesMut::new(), peak_bytes: 0, share, ending: None };
+            let queue = Queue {
+                stream: BytesMut::new(),
+                peak_bytes: 0,
+                share,
+                ending: None,
+                clean_run: None,
+            };
             let (is_proven, source, writable, ended, business) = Default::default();
             Self {
                 limits,
@@ -85,6 +93,15 @@ impl Outbox {
 
     pub fn vouched_bytes(&self) -> usize {
         self.vouched_bytes.load(Relaxed)
+    }
+
+    /// `None` until a packet has come.
+    pub fn clean_run(&self) -> Option<CleanRun> {
+        self.queue().clean_run
+    }
+
+    pub fn note_clean_run(&self, run: CleanRun) {
+        self.queue().clean_run = Some(run);
     }
 
     pub fn source(&self) -> Source {

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::budget::Budget;
 use crate::connection::{CLOSE_TIMEOUT, Connection};
-use crate::datagram::{self, MAX_FIRST_HELLO_BYTES, Outlook, Port, Post};
+use crate::datagram::{self, CleanRun, MAX_FIRST_HELLO_BYTES, Outlook, Port, Post};
 use crate::detour::TRIAL_PLACES;
 use crate::listen::{self, Listener};
 use crate::outbox::{Ending, Outbox};
@@ -243,6 +243,11 @@ impl Switchboard {
     /// for bytes that have cost a proved sender as many, or the server amplifies floods.
     pub fn vouch(&self, connection: ConnectionId, bytes: usize) {
         self.table().open.get(&connection).inspect(|outbox| outbox.vouch(bytes));
+    }
+
+    /// For the [`Outlook`] of the next dial. `None` unless the connection began by datagram, and stands.
+    pub fn clean_run(&self, connection: ConnectionId) -> Option<CleanRun> {
+        self.table().open.get(&connection)?.clean_run()
     }
 
     /// Closes once the frames sent so far are delivered, or after five seconds.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tallyfern_net::datagram::CleanRun;
 use tallyfern_wire::upgrade::{self, Format, Layout};
 use tallyfern_wire::{Amount, RelayId, codec};
 
@@ -93,7 +94,7 @@ layout! {
     attempts: u64 = reserved_attempts,
     last_height: Option<LastHeight> = last_height,
     silences: Silences = silences,
-    unused: u8 = link_history.unused,
+    clean_run: CleanRun = link_history.clean_run,
     waited_ms: u64 = patience.waited_ms,
     #[serde(with = "upgrade::added")]
     diary: Diary = diary,
@@ -153,7 +154,7 @@ impl Account {
             attempts: 0,
             last_height: None,
             silences: Silences::default(),
-            unused: 0,
+            clean_run: CleanRun::default(),
             waited_ms: 0,
             diary: Diary::default(),
             backup_starts: BackupStarts::default(),
@@ -244,7 +245,7 @@ impl Parts {
             patience: Stored::new(PatienceRecord { waited_ms: account.waited_ms }),
             link_history: Stored::new(LinkHistoryRecord {
                 round_trip: account.round_trip,
-                unused: account.unused,
+                clean_run: account.clean_run,
             }),
             unburied: Stored::new(account.unburied),
             diary: Stored::new(account.diary),

@@ -78,7 +78,7 @@ impl Effects {
     ) {
         let (addresses, peer_key, bytes) =
             (relay.addresses.clone(), relay.link_key, codec::encode(hello));
-        let (hello, long_hello) = match hello.stand_in(bytes.len()) {
+        let (hello, long_hello) = match hello.stand_in() {
             Some(short) => (short, Some(bytes)),
             None => (bytes, None),
         };

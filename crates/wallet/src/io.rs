@@ -48,7 +48,7 @@ pub enum Output {
         own_key: Arc<DhKey>,
         peer_key: DhPublic,
         hello: Vec<u8>,
-        /// The same with an outbox that does not fit one datagram. The server may get either.
+        /// The same with an outbox. The server may get either.
         long_hello: Option<Vec<u8>>,
     },
     Send {

@@ -7,10 +7,12 @@
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::codec::{self, DecodeError};
-use crate::limits::{MAX_FRAME_MESSAGES, SMALL_FRAME_BYTES};
+use crate::limits::{MAX_FRAME_MESSAGES, MAX_PHONE_FRAME_BYTES, SMALL_FRAME_BYTES};
 
 /// A frame takes no further message once it is this long, so that a slow link still shows progress.
 const FULL_FRAME_BYTES: usize = 8192;
+/// Unless its messages belong together. It leaves room for the longest message of a phone's.
+const FULL_BATCH_BYTES: usize = MAX_PHONE_FRAME_BYTES / 4 * 3;
 const USUAL_FRAME_BYTES: usize = 1024;
 
 /// Every bare message starts with an integer in its shortest form, and this is a longer form of 0.
@@ -32,12 +34,20 @@ impl Frames {
     }
 
     pub fn push<T: Serialize>(&mut self, message: &T) {
+        self.push_within(message, if self.are_small { SMALL_FRAME_BYTES } else { FULL_FRAME_BYTES })
+    }
+
+    /// For a message that the reader should have together with the next.
+    pub fn push_in_batch<T: Serialize>(&mut self, message: &T) {
+        self.push_within(message, FULL_BATCH_BYTES)
+    }
+
+    fn push_within<T: Serialize>(&mut self, message: &T, full_bytes: usize) {
         if self.open.is_empty() {
             self.open.reserve(USUAL_FRAME_BYTES);
         }
         self.open = codec::append(message, std::mem::take(&mut self.open));
         self.open_messages += 1;
-        let full_bytes = if self.are_small { SMALL_FRAME_BYTES } else { FULL_FRAME_BYTES };
         if self.open.len() >= full_bytes || self.open_messages == MAX_FRAME_MESSAGES {
             self.end_frame();
         }

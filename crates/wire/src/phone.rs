@@ -25,12 +25,12 @@ use crate::{
 /// The one reason for `OpenRefused` that a wallet acts on.
 pub const HAS_CHANNEL: &str = "this phone has a channel with the relay already";
 
-/// A longer hello does not fit the first datagram.
-pub const MAX_QUICK_HELLO_BYTES: usize = 1090;
-/// A hello with more offers than fit that goes in pieces, and may not arrive.
-pub const MAX_LONG_HELLO_BYTES: usize = 7000;
-/// If the link has become narrow, each keeps a payee waiting for most of a second.
-pub const MAX_EARLY_OFFERS: usize = 8;
+/// What one datagram holds of a hello with offers and its stand-in together.
+pub const MAX_QUICK_HELLO_BYTES: usize = 1076;
+/// A longer one goes in pieces. If the link has become narrow, each byte takes it a millisecond.
+pub const MAX_LONG_HELLO_BYTES: usize = 5100;
+/// So many fit if they have no memos.
+pub const MAX_EARLY_OFFERS: usize = 16;
 /// Their answer takes 6 s on the narrowest link.
 pub const MAX_WAIVERS: usize = 64;
 /// Room for a push service's token that is sealed to the gateway.
@@ -66,9 +66,9 @@ pub struct Hello {
 }
 
 impl Hello {
-    /// What the handshake itself carries, if this is too long for that.
-    pub fn stand_in(&self, encoded_bytes: usize) -> Option<Vec<u8>> {
-        (encoded_bytes > MAX_QUICK_HELLO_BYTES).then(|| {
+    /// What the handshake itself carries, if this has offers.
+    pub fn stand_in(&self) -> Option<Vec<u8>> {
+        (!self.offers.is_empty()).then(|| {
             let (offers, presigned, lookups) = (Vec::new(), None, self.lookups.clone());
             let short = Self { offers, presigned, lookups, lacks_offers: true, ..*self };
             crate::codec::encode(&short)

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bitcoin::Transaction;
 use tallyfern_chain::ChainClient;
 use tallyfern_net::datagram::{
-    MAX_FIRST_HELLO_BYTES, Outlook, WINDOW_BYTES, first_answer_bytes, first_hello_bytes,
+    CleanRun, MAX_FIRST_HELLO_BYTES, Outlook, WINDOW_BYTES, first_answer_bytes, first_hello_bytes,
 };
 use tallyfern_net::{ConnectionId, Dial, Event, Limits, Switchboard};
 use tallyfern_wallet::phone::ask_chain;
@@ -261,6 +261,12 @@ impl Air {
     pub fn link_to(&self, phone: Phone, peer: &DhPublic) -> Option<LinkId> {
         let links = &self.radios.get(&phone)?.links;
         links.iter().find(|link| link.peer == *peer).map(|link| link.id)
+    }
+
+    /// What the transport has seen of losses on a link.
+    pub fn clean_run(&self, phone: Phone, link: LinkId) -> Option<CleanRun> {
+        let socket = self.sockets.get(&(self.radios.get(&phone)?.stay, link))?;
+        self.switchboard.clean_run(socket.connection?)
     }
 
     /// Does not count against `cut_after`.

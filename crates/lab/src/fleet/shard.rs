@@ -224,6 +224,13 @@ impl Shard {
         {
             replays.on_heard(bytes);
         }
+        // The set-up's links say nothing of the script's.
+        if let Some(Input::Frame { link, .. }) = input
+            && self.common.recorder.has_started()
+            && let Some(run) = self.air.clean_run(phone, link)
+        {
+            self.wallet(phone).note_clean_run(link, run);
+        }
         input.into_iter().for_each(|input| self.handle(phone, input));
         self.turn(phone, is_last);
     }

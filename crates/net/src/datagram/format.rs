@@ -17,6 +17,10 @@ const HELLO: u8 = 13;
 const WELCOME: u8 = 14;
 const SEALED: u8 = 15;
 const PIECE: u8 = 20;
+// A hello's bits.
+const IS_CLEAN: u8 = 1;
+const HAS_PIECES: u8 = 2;
+const HAS_ANNEX: u8 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Datagram<'a> {
@@ -52,9 +56,21 @@ pub struct Hello<'a> {
     pub round_trip_ms: u16,
     /// Comes back with the answer, and tells the dialler which of its addresses that is from.
     pub mark: u8,
+    /// The dialler's link has long lost no packet.
+    pub is_clean: bool,
     /// Noise message 1.
     pub message: &'a [u8],
-    pub padding_bytes: usize,
+    pub tail: Tail<'a>,
+}
+
+/// What follows the message in one sending of a hello.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tail<'a> {
+    Padding(usize),
+    /// The same, and the pieces of a long hello are just behind.
+    PaddingAndPieces(usize),
+    /// All of a long hello, sealed.
+    Annex(&'a [u8]),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,8 +89,9 @@ pub struct Sealed<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Piece<'a> {
     pub id: Id,
+    /// The one after the last is the spare.
     pub place: u8,
-    pub count: u8,
+    pub whole_bytes: u16,
     pub bytes: &'a [u8],
 }
 
@@ -125,7 +142,7 @@ impl Notice {
 }
 
 impl Hello<'_> {
-    pub const OVERHEAD_BYTES: usize = HEADER_BYTES + 7;
+    pub const OVERHEAD_BYTES: usize = HEADER_BYTES + 8;
 
     /// The start of the dialler's ephemeral key, so a replay cannot name another connection.
     pub fn id(&self) -> Id {
@@ -133,7 +150,11 @@ impl Hello<'_> {
     }
 
     pub fn bytes(&self) -> usize {
-        Self::OVERHEAD_BYTES + self.message.len() + self.padding_bytes
+        let tail_bytes = match self.tail {
+            Tail::Padding(bytes) | Tail::PaddingAndPieces(bytes) => bytes,
+            Tail::Annex(sealed) => sealed.len(),
+        };
+        Self::OVERHEAD_BYTES + self.message.len() + tail_bytes
     }
 }
 
@@ -143,7 +164,7 @@ impl Sealed<'_> {
 }
 
 impl Piece<'_> {
-    pub const OVERHEAD_BYTES: usize = HEADER_BYTES + size_of::<Id>() + 2;
+    pub const OVERHEAD_BYTES: usize = HEADER_BYTES + size_of::<Id>() + 3;
 }
 
 impl<'a> Datagram<'a> {
@@ -158,17 +179,24 @@ impl<'a> Datagram<'a> {
     pub fn read(bytes: &'a [u8]) -> Option<Self> {
         let (&kind, rest) = bytes.strip_prefix(&PREAMBLE)?.split_first()?;
         if kind == HELLO {
-            let (&[a, b, c, d, mark, e, f], rest) = rest.split_first_chunk()?;
+            let (&[a, b, c, d, mark, bits, e, f], rest) = rest.split_first_chunk()?;
             let [stamp, round_trip_ms, length] = [[a, b], [c, d], [e, f]].map(u16::from_be_bytes);
-            let (message, padding) = rest.split_at_checked(length.into())?;
-            let hello = Hello { stamp, round_trip_ms, mark, message, padding_bytes: padding.len() };
+            let (message, rest) = rest.split_at_checked(length.into())?;
+            let tail = match bits & !IS_CLEAN {
+                HAS_PIECES => Tail::PaddingAndPieces(rest.len()),
+                HAS_ANNEX => Tail::Annex(rest),
+                _ => Tail::Padding(rest.len()),
+            };
+            let is_clean = bits & IS_CLEAN != 0;
+            let hello = Hello { stamp, round_trip_ms, mark, is_clean, message, tail };
             return (message.len() >= MESSAGE_1_OVERHEAD_BYTES).then_some(Self::Hello(hello));
         }
         let (&id, rest) = rest.split_first_chunk()?;
         let (welcome, rest) = match kind {
             PIECE => {
-                let (&[place, count], bytes) = rest.split_first_chunk()?;
-                return Some(Self::Piece(Piece { id, place, count, bytes }));
+                let (&[place, a, b], bytes) = rest.split_first_chunk()?;
+                let whole_bytes = u16::from_be_bytes([a, b]);
+                return Some(Self::Piece(Piece { id, place, whole_bytes, bytes }));
             }
             SEALED => (None, rest),
             WELCOME => {
@@ -195,20 +223,28 @@ impl<'a> Datagram<'a> {
                 out.put_u8(notice as u8);
                 out.put_slice(&id);
             }
-            Self::Hello(hello @ Hello { stamp, round_trip_ms, mark, message, padding_bytes }) => {
+            Self::Hello(hello @ Hello { stamp, round_trip_ms, mark, is_clean, message, tail }) => {
+                let (bit, annex) = match tail {
+                    Tail::Padding(_) => (0, &[][..]),
+                    Tail::PaddingAndPieces(_) => (HAS_PIECES, &[][..]),
+                    Tail::Annex(sealed) => (HAS_ANNEX, sealed),
+                };
                 out.reserve(hello.bytes());
                 out.put_u8(HELLO);
                 out.put_u16(stamp);
                 out.put_u16(round_trip_ms);
                 out.put_u8(mark);
+                out.put_u8(if is_clean { bit | IS_CLEAN } else { bit });
                 out.put_u16(message.len().try_into().expect("a Noise message is short"));
                 out.put_slice(message);
-                out.put_bytes(0, padding_bytes);
+                out.put_slice(annex);
+                out.resize(hello.bytes(), 0);
             }
-            Self::Piece(Piece { id, place, count, bytes }) => {
+            Self::Piece(Piece { id, place, whole_bytes, bytes }) => {
                 out.put_u8(PIECE);
                 out.put_slice(&id);
-                out.put_slice(&[place, count]);
+                out.put_u8(place);
+                out.put_u16(whole_bytes);
                 out.put_slice(bytes);
             }
             Self::Sealed(Sealed { id, welcome, number, message }) => {

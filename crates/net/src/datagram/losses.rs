@@ -1,27 +1,53 @@
 //! Whether a link loses packets, and so how many copies a flight is worth.
 
+use serde::{Deserialize, Serialize};
+
 /// About the packets of a wake's claim. So few tell nothing of a link.
-const TELLING_RUN: u16 = 16;
+const TELLING_RUN: u8 = 16;
 /// At a loss of 3.5%, one run in a hundred is this long.
-const CLEAN_RUN: u16 = 128;
+const CLEAN_RUN: u8 = 128;
 /// With so many of the last 32 lost, something is likely overloaded, and copies would add to that.
 const CONGESTED: u32 = 9;
 /// A flight this small is cheap, and holds up as much as a large one.
 const SMALL_BYTES: usize = 600;
 
+/// Packets that have arrived since the last loss in either direction. One wake has too few to tell
+/// anything, so a phone counts on from its last connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CleanRun(u8);
+
+impl CleanRun {
+    pub const LONG: Self = Self(CLEAN_RUN);
+
+    /// Whether the link needs no copies.
+    pub fn is_long(self) -> bool {
+        self.0 >= CLEAN_RUN
+    }
+}
+
 #[derive(Default)]
 pub struct Losses {
     has_lost: bool,
-    /// Packets that have arrived since the last loss in either direction.
-    run: u16,
+    /// In this connection.
+    run: u8,
+    /// What came before it, unless there has been a loss since.
+    earlier_run: CleanRun,
     /// A bit for each of the last packets, which is set if that was lost.
     latest: u32,
 }
 
 impl Losses {
+    pub fn after(earlier_run: CleanRun) -> Self {
+        Self { earlier_run, ..Self::default() }
+    }
+
+    pub fn clean_run(&self) -> CleanRun {
+        CleanRun(self.earlier_run.0.saturating_add(self.run).min(CLEAN_RUN))
+    }
+
     /// Until it has seen about a wake's packets arrive.
-    pub fn congested() -> Self {
-        Self { latest: u32::MAX, ..Self::default() }
+    pub fn note_congestion(&mut self) {
+        self.latest = u32::MAX;
     }
 
     /// A packet has come, and the `missed` ones before it have not.
@@ -31,13 +57,13 @@ impl Losses {
     }
 
     pub fn note_loss(&mut self) {
-        *self = Self { has_lost: true, run: 0, latest: self.latest << 1 | 1 };
+        *self = Self { has_lost: true, latest: self.latest << 1 | 1, ..Self::default() };
     }
 
     pub fn copies_of(&self, bytes: usize) -> u8 {
         match self.run {
             _ if self.latest.count_ones() >= CONGESTED => 0,
-            CLEAN_RUN.. => 0,
+            _ if self.clean_run().is_long() => 0,
             _ if self.has_lost => 2,
             ..TELLING_RUN if bytes <= SMALL_BYTES => 2,
             _ => 1,

@@ -48,6 +48,8 @@ pub struct Outgoing {
     flights: Vec<Flight>,
     /// Acknowledgements that keep coming show a queue, not a loss.
     progress_at: Duration,
+    /// Until then the dial's own bytes may stand between a flight and its acknowledgement.
+    dial_clears_at: Duration,
     largest_arrived_bytes: usize,
     /// In all the flights that have been acknowledged.
     delivered_bytes: u64,
@@ -125,6 +127,10 @@ impl Outgoing {
         self.has_replied = false;
     }
 
+    pub fn expect_dial_until(&mut self, at: Duration) {
+        self.dial_clears_at = at;
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.kept.len()
     }
@@ -173,7 +179,7 @@ impl Outgoing {
         for flight in self.flights.extract_if(.., has_arrived) {
             self.largest_arrived_bytes = self.largest_arrived_bytes.max(flight.bytes());
             self.delivered_bytes += flight.bytes() as u64;
-            self.progress_at = self.progress_at.max(now);
+            (self.progress_at, self.dial_clears_at) = (self.progress_at.max(now), Duration::ZERO);
             let took = now.saturating_sub(flight.tries.began());
             if flight.is_original() {
                 width.note_delivery(self.delivered_bytes - flight.delivered_bytes, took);
@@ -319,7 +325,8 @@ impl Outgoing {
         // On a slow link the others are most likely queued behind the first. A new link may be one.
         let is_untried = self.delivered_bytes == 0 && self.kept.len() > MAX_UNTRIED_BYTES;
         (index == 0 || flight.losses > 0 || !(round_trip.is_slow() || is_untried)).then(|| {
-            tries.began().max(self.progress_at) + round_trip.patience(tries.round(), flight.bytes())
+            tries.began().max(self.progress_at).max(self.dial_clears_at)
+                + round_trip.patience(tries.round(), flight.bytes())
         })
     }
 

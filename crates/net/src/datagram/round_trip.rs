@@ -113,19 +113,21 @@ impl RoundTrip {
     }
 
     /// Between one hello and the next. They grow sooner: a hello goes to a whole group, and the link
-    /// may have become slow. Only the server that `usually_leads` gets an early copy.
+    /// may have become slow. Only the server that `usually_leads` gets an early copy, and on a link that
+    /// `is_clean` there is no other.
     pub fn hello_pauses(
         self,
         hello_bytes: usize,
         usually_leads: bool,
+        is_clean: bool,
     ) -> impl Iterator<Item = Duration> {
         let bytes = hello_bytes + MAX_DATAGRAM_BYTES;
         let slow_copy = (!self.idle().is_zero()).then_some(SLOW_BYTE * hello_bytes as u32);
-        let copy = self.sends_copy(0).then_some(COPY_AFTER).or(slow_copy);
-        let first = self.patience(0, bytes) - copy.unwrap_or_default();
+        let copy = self.sends_copy(0).then_some(COPY_AFTER).or(slow_copy).filter(|_| !is_clean);
+        let early = (usually_leads && self.sends_copy(0)).then_some(EARLY_COPY_AFTER);
+        let first = self.patience(0, bytes) - copy.or(early).unwrap_or_default();
         let longest = LONGEST_HELLO_PAUSE.max(first);
         let later = (EAGER_ROUNDS..).map(move |round| self.patience(round, bytes).min(longest));
-        let early = (usually_leads && self.sends_copy(0)).then_some(EARLY_COPY_AFTER);
         let copy = copy.map(|it| it - early.unwrap_or_default());
         early.into_iter().chain(copy).chain([first]).chain(later)
     }

@@ -17,7 +17,7 @@ const KBIT_S: Rate = 125;
 /// From here on a link has room for copies.
 const WIDE: Rate = 800 * KBIT_S;
 /// IPv4's and UDP's headers.
-const IP_BYTES: usize = 28;
+pub const IP_BYTES: usize = 28;
 /// What a busy server has saved up between two beats may leave at once.
 const BURST: Duration = Duration::from_millis(20);
 /// A round trip this much above the shortest shows a queue.

@@ -2,6 +2,7 @@
 
 mod network;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -10,14 +11,19 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyfern_net::CloseCause;
 use tallyfern_net::datagram::{
-    Hello, Kind, MAX_WINDOW_BYTES, Outlook, Packet, WINDOW_BYTES, Way, first_answer_bytes,
+    CleanRun, Courier, Hello, Kind, MAX_WINDOW_BYTES, Outlook, Packet, Tail, WINDOW_BYTES, Way,
+    first_answer_bytes,
 };
 
 const SERVICE: Duration = Duration::from_millis(30);
 
 /// A payee's three exchanges.
 fn wake(weather: Weather, seed: u64) -> Network {
-    let mut network = Network::new(weather, seed);
+    wake_after(CleanRun::default(), weather, seed)
+}
+
+fn wake_after(clean_run: CleanRun, weather: Weather, seed: u64) -> Network {
+    let mut network = Network::after(clean_run, weather, seed);
     for (up, down) in [(0, 900), (400, 200), (900, 200)] {
         network.say(PHONE, up);
         network.run_for(SERVICE);
@@ -115,6 +121,48 @@ fn large_flights_get_no_copy_on_a_link_that_has_long_lost_nothing_and_two_after_
     network.write(PHONE, 1000);
     network.weather.loss = 0.0;
     assert_eq!(sendings(&mut network), 3);
+}
+
+/// So many wakes in a row, each with the run that the last has left. Gives the bytes of their streams.
+fn wakes(run: &mut CleanRun, weather: Weather, seeds: Range<u64>) -> Vec<(usize, Duration)> {
+    let each = |seed| {
+        let mut network = wake_after(*run, weather, seed);
+        let took = network.now;
+        network.run_until(Network::is_quiet);
+        *run = network.ends[PHONE].courier.clean_run();
+        (network.data_bytes(|_| true), took)
+    };
+    seeds.map(each).collect()
+}
+
+#[test]
+fn a_phone_whose_earlier_wakes_lost_nothing_gets_no_copies_until_it_sees_a_loss() {
+    let mut run = CleanRun::default();
+    let clean = wakes(&mut run, FAIR, 0..20);
+    assert_eq!((clean[0].0, clean[19].0), (2 * 1800 + 3 * 800, 1800 + 800));
+    // A lossy link seems clean now and then, and a loss then costs a round trip.
+    let lossy = wakes(&mut run, Weather { loss: 0.035, ..FAIR }, 0..2000);
+    let late = lossy.iter().filter(|(_, took)| *took > ms(1200)).count();
+    assert!(late < 20, "{late}");
+}
+
+#[test]
+fn nothing_is_sent_again_while_the_pieces_of_a_long_hello_may_hold_its_answer_up() {
+    let hello = |tail| Hello {
+        stamp: 0,
+        round_trip_ms: 0,
+        mark: 0,
+        is_clean: true,
+        message: &[0; 96],
+        tail,
+    };
+    let mut courier = Courier::answering(300, true);
+    courier.push(vec![0; 200][..].into());
+    courier.on_hello(ms(0), address(2), &hello(Tail::PaddingAndPieces(700)));
+    assert!(courier.next_packet(ms(0), true).is_some());
+    assert!(courier.next_due() > Some(ms(5000)));
+    courier.on_hello(ms(30), address(2), &hello(Tail::Padding(0)));
+    assert!(courier.next_due() < Some(ms(500)));
 }
 
 #[test]
@@ -284,8 +332,14 @@ fn what_is_vouched_for_goes_once_and_to_one_address() {
     server.vouch(5000);
     server.push(BytesMut::zeroed(40_000));
     for (port, credit) in [(8, 5000 + 3 * 107), (9, 3 * 107)] {
-        let hello =
-            Hello { stamp: 0, round_trip_ms: 0, mark: 0, message: &[0; 96], padding_bytes: 0 };
+        let hello = Hello {
+            stamp: 0,
+            round_trip_ms: 0,
+            mark: 0,
+            is_clean: false,
+            message: &[0; 96],
+            tail: Tail::Padding(0),
+        };
         server.on_hello(network.now, address(port), &hello);
         let packets = std::iter::from_fn(|| server.next_packet(network.now, false));
         let bytes: usize = packets.map(|(_, it)| it.data.len()).sum();

@@ -8,7 +8,9 @@ use std::time::Duration;
 use bytes::BytesMut;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tallyfern_net::datagram::{Courier, Hello, MAX_DATAGRAM_BYTES, Outlook, Packet, Sealed, Way};
+use tallyfern_net::datagram::{
+    CleanRun, Courier, Hello, MAX_DATAGRAM_BYTES, Outlook, Packet, Sealed, Tail, Way,
+};
 use tallyfern_wire::codec;
 
 pub const PHONE: usize = 0;
@@ -101,14 +103,19 @@ pub struct Network {
 impl Network {
     /// The hello has just reached the server.
     pub fn new(weather: Weather, seed: u64) -> Self {
+        Self::after(CleanRun::default(), weather, seed)
+    }
+
+    /// The same, for a phone whose last connection has ended with this run.
+    pub fn after(clean_run: CleanRun, weather: Weather, seed: u64) -> Self {
         let end = |courier| {
             let (written, read, next_number, busy_until, has_pipe) = Default::default();
             End { courier, written, read, next_number, busy_until, has_pipe }
         };
         let round_trip = weather.round_trip;
         let ends = [
-            Courier::dialler(address(1), Outlook { round_trip, ..Outlook::default() }),
-            Courier::listener(round_trip),
+            Courier::dialler(address(1), Outlook { round_trip, clean_run, ..Outlook::default() }),
+            Courier::answering(round_trip.as_millis() as u16, clean_run.is_long()),
         ];
         let (sent, steps, step_count, is_dialling, credit) = Default::default();
         let mut network = Self {
@@ -136,7 +143,14 @@ impl Network {
     pub fn hello_from(&mut self, from: SocketAddr, bytes: usize) {
         let (message, padding_bytes) = (&[0; 96], bytes - 96 - Hello::OVERHEAD_BYTES);
         let stamp = (self.now - self.weather.round_trip / 2).as_millis() as u16;
-        let hello = Hello { stamp, round_trip_ms: 0, mark: 0, message, padding_bytes };
+        let hello = Hello {
+            stamp,
+            round_trip_ms: 0,
+            mark: 0,
+            is_clean: false,
+            message,
+            tail: Tail::Padding(padding_bytes),
+        };
         *self.credit.entry(from).or_default() += 3 * bytes;
         self.ends[SERVER].courier.on_hello(self.now, from, &hello);
         self.send_due(SERVER);

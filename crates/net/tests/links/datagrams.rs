@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use tallyfern_net::datagram::{Datagram, MAX_ANNEX_BYTES, MAX_FIRST_HELLO_BYTES, Notice, Outlook};
+use tallyfern_net::datagram::{Datagram, MAX_FIRST_HELLO_BYTES, Notice, Outlook};
 use tallyfern_net::{CloseCause, ConnectionId, Dial, Event, Limits, Reflex};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
@@ -100,48 +100,6 @@ async fn the_largest_first_hello_needs_no_tcp_and_a_larger_one_still_arrives() {
         let Event::Accepted { peer, hello, .. } = server.next().await else { panic!() };
         assert_eq!((peer, hello), (key(CLIENT).public(), pattern(bytes)));
     }
-}
-
-#[tokio::test]
-async fn a_long_hello_replaces_the_short_one_only_if_every_piece_of_it_arrives() {
-    fn is_second_piece(seen: &Seen) -> bool {
-        let last = seen.from_phone.last().and_then(|it| Datagram::read(it));
-        matches!(last, Some(Datagram::Piece(piece)) if piece.place == 1)
-    }
-    let networks: [(usize, Passes, bool); 5] = [
-        (MAX_ANNEX_BYTES, |_, _| true, true),
-        (2000, |seen, _| seen.from_phone.len() != 2, true),
-        (2000, |seen, is_phones| !(is_phones && is_second_piece(seen)), false),
-        (2000, |_, _| false, false),
-        (MAX_ANNEX_BYTES + 1, |_, _| true, false),
-    ];
-    for (case, (bytes, passes, arrives)) in networks.into_iter().enumerate() {
-        let (phone, mut server) = (Node::client(), Node::relay(&free_address(), PHONES).await);
-        let tcp = if case == 3 { Tcp::Passes } else { Tcp::Vanishes };
-        let middlebox = Middlebox::start(&server.address, tcp, passes).await;
-        let dial = Dial { hello: b"short".into(), ..dial_to(&[&middlebox.address], PHONES) };
-        phone.board.dial_with_annex(dial, Some(pattern(bytes)), Outlook::default());
-        let Event::Accepted { hello, .. } = server.next().await else { panic!() };
-        assert_eq!(hello, if arrives { pattern(bytes) } else { b"short".into() }, "case {case}");
-        let sent = middlebox.seen().from_phone.concat();
-        assert!(!sent.windows(64).any(|it| it == pattern(64)), "it is sealed");
-    }
-}
-
-#[tokio::test]
-async fn a_forged_piece_only_spoils_the_long_hello() {
-    let (phone, mut server) = (Node::client(), Node::relay(&free_address(), PHONES).await);
-    let (socket, mut bytes) = (UdpSocket::bind(free_address()).await.unwrap(), [0; 1200]);
-    let dial = dial_to(&[&socket.local_addr().unwrap().to_string()], PHONES);
-    let dial = Dial { hello: b"short".into(), ..dial };
-    phone.board.dial_with_annex(dial, Some(pattern(2000)), Outlook::default());
-    for place in 0..3 {
-        let length = eventually(socket.recv(&mut bytes)).await.unwrap();
-        bytes[100] ^= u8::from(place == 0);
-        socket.send_to(&bytes[..length], &server.address).await.unwrap();
-    }
-    let Event::Accepted { hello, .. } = server.next().await else { panic!() };
-    assert_eq!(hello, b"short");
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use snow::Builder;
 use tallyfern_net::datagram::{
-    Courier, Datagram, Hello, Kind, MAX_DATAGRAM_BYTES, Notice, Outlook, Packet, Sealed, Way,
+    Courier, Datagram, Hello, Kind, MAX_DATAGRAM_BYTES, Notice, Outlook, Packet, Sealed, Tail, Way,
 };
 use tallyfern_net::{Event, Limits, Switchboard, own_loopback};
 use tallyfern_wire::codec;
@@ -87,7 +87,14 @@ fn no_packet_makes_a_courier_panic_spin_or_amplify() {
                 0..5 => {
                     let padding_bytes = pick(random, &[0, 1, 1093]);
                     let (stamp, message) = (random.random(), &[0; 96]);
-                    let hello = Hello { stamp, round_trip_ms: 0, mark: 0, message, padding_bytes };
+                    let hello = Hello {
+                        stamp,
+                        round_trip_ms: 0,
+                        mark: 0,
+                        is_clean: false,
+                        message,
+                        tail: Tail::Padding(padding_bytes),
+                    };
                     *credit.entry(from).or_default() += 3 * hello.bytes();
                     courier.on_hello(now, from, &hello);
                 }
@@ -147,7 +154,15 @@ async fn visit(server: SocketAddr, seed: u64) -> (usize, usize) {
     let mut message = [0; 96];
     handshake.write_message(&[], &mut message).unwrap();
     let round_trip_ms = pick(random, &[0, 300, 65_535]);
-    let hello = Hello { stamp: 0, round_trip_ms, mark: 255, message: &message, padding_bytes: 700 };
+    let is_clean = random.random();
+    let hello = Hello {
+        stamp: 0,
+        round_trip_ms,
+        mark: 255,
+        is_clean,
+        message: &message,
+        tail: Tail::Padding(700),
+    };
     let (id, hello) = (hello.id(), Datagram::Hello(hello).to_bytes());
     let bind = async || UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let (sockets, mut buffer) = ([bind().await, bind().await], [0; 2000]);

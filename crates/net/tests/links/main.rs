@@ -9,6 +9,7 @@ mod door;
 mod extremes;
 mod frames;
 mod liveness;
+mod long_hellos;
 mod middlebox;
 mod no_network;
 mod pipes;

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use snow::Builder;
-use tallyfern_net::datagram::{Datagram, Hello, Kind, Notice, Outlook, Packet, Sealed};
+use tallyfern_net::datagram::{Datagram, Hello, Kind, Notice, Outlook, Packet, Sealed, Tail};
 use tallyfern_net::{CloseCause, ConnectionId, Event, Limits};
 use tallyfern_wire::codec;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
@@ -29,8 +29,14 @@ async fn raw_pipe(server: &mut Node, frames: &[u8]) -> (TcpStream, ConnectionId,
     let mut handshake = builder.remote_public_key(&peer.0).unwrap().build_initiator().unwrap();
     let mut message = [0; 96];
     handshake.write_message(&[], &mut message).unwrap();
-    let hello =
-        Hello { stamp: 0, round_trip_ms: 300, mark: 0, message: &message, padding_bytes: 0 };
+    let hello = Hello {
+        stamp: 0,
+        round_trip_ms: 300,
+        mark: 0,
+        is_clean: false,
+        message: &message,
+        tail: Tail::Padding(0),
+    };
     let mut pipe = TcpStream::connect(&server.address).await.unwrap();
     let opening = record(&Datagram::Hello(hello).to_bytes());
     pipe.write_all(&[&PREAMBLE[..], &[11], &opening].concat()).await.unwrap();

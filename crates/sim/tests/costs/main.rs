@@ -5,6 +5,7 @@
 mod relays;
 mod towers;
 mod traffic;
+mod wakes;
 
 /// Each of `counts` has its name, its total and its limit for one payment.
 #[track_caller]

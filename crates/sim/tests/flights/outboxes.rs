@@ -1,9 +1,15 @@
 //! An outbox that goes with the hello, alone and beside letters.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::Event;
 use tallyfern_wire::codec;
-use tallyfern_wire::phone::{Hello, MAX_EARLY_OFFERS, MAX_QUICK_HELLO_BYTES, ToRelay};
+use tallyfern_wire::limits::MAX_BATCH;
+use tallyfern_wire::phone::{
+    Hello, MAX_EARLY_OFFERS, MAX_LONG_HELLO_BYTES, MAX_QUICK_HELLO_BYTES, ToRelay,
+};
 
 use crate::hellos::record_hellos;
 use crate::scene::*;
@@ -47,12 +53,39 @@ fn a_usual_outbox_is_saved_in_two_round_trips_whether_or_not_letters_wait() {
 const PAID_IN: u64 = 4;
 
 #[test]
-fn a_longer_outbox_risks_no_bytes_before_the_greeting() {
-    let mut world = before_a_wake(RTT_MS, MAX_EARLY_OFFERS + 1, 0);
+fn the_rest_of_an_outbox_of_60_follows_a_round_trip_later() {
+    let mut world = before_a_wake(RTT_MS, 60, 0);
     let hellos = record_hellos(&mut world, true);
     let [saved, _] = round_trips(&mut world);
-    assert_eq!(saved, vec![3; MAX_EARLY_OFFERS + 1]);
-    assert!(hellos.borrow()[0].len() <= MAX_QUICK_HELLO_BYTES);
+    assert_eq!(saved, [vec![2; MAX_EARLY_OFFERS], vec![3; 60 - MAX_EARLY_OFFERS]].concat());
+    assert!(hellos.borrow()[0].len() <= MAX_LONG_HELLO_BYTES);
+}
+
+#[test]
+fn a_payment_that_needs_the_true_height_keeps_no_other_out_of_the_hello() {
+    let mut world = before_a_wake(RTT_MS, 0, 0);
+    world.run_for(20_000);
+    for expiry in [DAY, SHORT, DAY] {
+        world.pay(HERO, OTHER, 100, expiry).unwrap();
+    }
+    assert_eq!(round_trips(&mut world)[0], [2, 2, 3]);
+}
+
+/// On a real link the frames of one flight arrive apart, and the relay would propose the first alone.
+#[test]
+fn a_batch_of_offers_and_its_guess_share_one_frame() {
+    let mut world = before_a_wake(RTT_MS, 1000, 0);
+    let largest = Rc::new(Cell::new(0));
+    let seen = largest.clone();
+    world.tap(move |frame, _| {
+        let all = if (frame.from, frame.to) == UP { frame.messages() } else { Vec::new() };
+        let offers = all.iter().filter(|it| matches!(it, ToRelay::Offer(_))).count();
+        assert!(offers == 0 || all.iter().any(|it| matches!(it, ToRelay::Presigned(_))));
+        seen.set(seen.get().max(offers));
+        Action::Pass
+    });
+    visit(&mut world, HERO);
+    assert_eq!((largest.get(), shown!(world, HERO, Saved)), (MAX_BATCH, 1000));
 }
 
 #[test]
@@ -73,16 +106,33 @@ fn on_a_slow_link_a_hello_stays_in_one_datagram() {
     assert!(hellos.borrow()[0].len() <= MAX_QUICK_HELLO_BYTES);
 }
 
-#[test]
-fn an_outbox_whose_long_hello_is_lost_is_offered_again_and_delays_no_letter() {
-    let mut world = before_a_wake(RTT_MS, 8, 2);
+fn lose_long_hellos(world: &mut World) {
     world.tap(|frame, _| {
         let hello = codec::decode::<Hello>(&frame.bytes).ok().filter(|_| frame.is_hello);
-        if let Some(short) = hello.and_then(|it| it.stand_in(frame.bytes.len())) {
+        if let Some(short) = hello.and_then(|it| it.stand_in()) {
             frame.bytes = short;
         }
         Action::Pass
     });
-    assert_eq!(round_trips(&mut world), [vec![4; 8], vec![PAID_IN; 2]]);
-    finish_with_no_close(&mut world);
+}
+
+#[test]
+fn an_outbox_whose_long_hello_is_lost_is_offered_again_and_delays_no_letter() {
+    for queued in [1, 8] {
+        let mut world = before_a_wake(RTT_MS, queued, 2);
+        lose_long_hellos(&mut world);
+        assert_eq!(round_trips(&mut world), [vec![4; queued], vec![PAID_IN; 2]]);
+        finish_with_no_close(&mut world);
+    }
+}
+
+#[test]
+fn on_a_link_that_has_become_narrow_a_long_outbox_that_was_missed_leaves_the_link_to_the_letters() {
+    let mut world = before_a_wake(RTT_MS, MAX_EARLY_OFFERS, 1);
+    (world.env.shape.phone_kbit_s, world.env.shape.phone_rtt_ms) = (Some(8), 600);
+    lose_long_hellos(&mut world);
+    let up = Heard::between(&mut world, UP);
+    world.wake(HERO);
+    assert!(world.run_until(60_000, |world| shown!(world, HERO, Saved) == MAX_EARLY_OFFERS));
+    assert!(up.times(is_reveal)[0] <= up.times(|it| matches!(it, ToRelay::Offer(_)))[0]);
 }

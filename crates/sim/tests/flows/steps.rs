@@ -2,8 +2,8 @@
 
 use tallyfern_admin::{Culprit, Holdup, Slowest, Traffic, Wait};
 use tallyfern_sim::{Party, Shape, World};
+use tallyfern_wallet::Expiry;
 use tallyfern_wire::RelayId;
-use tallyfern_wire::phone::MAX_EARLY_OFFERS;
 
 use crate::{LONG, hold, visit};
 
@@ -56,29 +56,29 @@ fn slow_towers_are_named() {
     assert!(matches!(slowest(&paid), ("towers", Culprit::Towers(Some(_)))), "{paid:?}");
 }
 
-/// The payer wakes with so many payments, and its relay's towers answer late.
-fn traffic_with_slow_towers(payments: usize, delay_ms: u64) -> Traffic {
+/// The payer wakes with a payment, and its relay's towers answer late.
+fn traffic_with_slow_towers(expiry: Expiry, delay_ms: u64) -> Traffic {
     let mut world = World::new(Shape { phone_rtt_ms: RTT_MS, ..Shape::default() });
+    world.run_for(10_000);
     let (leader, towers) = (world.leader(0).unwrap(), 0..Shape::default().towers);
     towers.for_each(|tower| world.delay(Party::Tower(tower), leader, delay_ms));
     let before = world.leader_status(0).traffic.clone();
-    for _ in 0..payments {
-        world.pay(PAYER, PAYEE, 1000, LONG).unwrap();
-    }
+    world.pay(PAYER, PAYEE, 1000, expiry).unwrap();
     visit(&mut world, PAYER);
     world.leader_status(0).traffic.since(&before)
 }
 
 #[test]
 fn an_offer_that_waited_for_the_height_is_timed_from_the_hello() {
-    let Traffic { saved, .. } = traffic_with_slow_towers(MAX_EARLY_OFFERS + 1, DELAY_MS);
-    assert_eq!(saved.latencies().count(), MAX_EARLY_OFFERS as u64 + 1);
+    // Its life is too short for a guess of the height.
+    let Traffic { saved, .. } = traffic_with_slow_towers(Expiry::After(40), DELAY_MS);
+    assert_eq!(saved.latencies().count(), 1);
     assert!(saved.mean_ms("towers") >= DELAY_MS, "{saved:?}");
 }
 
 #[test]
 fn the_towers_that_keep_a_payer_waiting_after_saved_are_timed() {
-    let Traffic { stored, .. } = traffic_with_slow_towers(1, DELAY_MS);
+    let Traffic { stored, .. } = traffic_with_slow_towers(LONG, DELAY_MS);
     assert!(stored.mean_ms("towers") >= DELAY_MS, "{stored:?}");
 }
 

@@ -18,6 +18,11 @@ impl<Record> Stored<Record> {
         &mut self.record
     }
 
+    /// For a hint that is worth no write of its own. It goes with the next.
+    pub fn edit_in_passing(&mut self) -> &mut Record {
+        &mut self.record
+    }
+
     pub fn is_changed(&self) -> bool {
         self.is_changed
     }

@@ -118,6 +118,14 @@ impl Radio {
         Some(format!("no answer from {relay} ({cause})"))
     }
 
+    pub fn tell_of_losses(&self, wallet: &mut Wallet) {
+        for (&connection, link) in &self.links {
+            self.switchboard
+                .clean_run(connection)
+                .inspect(|&run| wallet.note_clean_run(link.id, run));
+        }
+    }
+
     /// A phone has a handful of links at most.
     fn connection_of(&self, id: LinkId) -> Option<ConnectionId> {
         self.links.iter().find(|(_, link)| link.id == id).map(|(connection, _)| *connection)

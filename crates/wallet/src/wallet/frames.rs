@@ -153,7 +153,7 @@ impl Wallet {
                 return self.parts.link.talk().lookups.set_version(bucket, version);
             }
             ToPhone::LookAgain(hash) => drop(self.parts.link.talk().offers.forget(&hash)),
-            ToPhone::OffersMissed => self.parts.link.talk().offers.forget_all(),
+            ToPhone::OffersMissed => self.parts.offer_payment().on_offers_missed(),
             ToPhone::MoveStored => self.parts.announce_move().on_move_stored(),
             ToPhone::Letter(letter) => return self.parts.claim_letters().on_letter(&letter),
             ToPhone::MoreLetters(more) => self.parts.link.talk().inbox.expect_more(more),

@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tallyfern_channel::Channel;
-use tallyfern_net::datagram::Outlook;
+use tallyfern_net::datagram::{CleanRun, Outlook};
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::{Amount, RelayId};
 
+use crate::io::LinkId;
 use crate::parts::profile::Profile;
 use crate::records::address::Address;
 use crate::records::balance::{Balance, Holdings};
@@ -63,7 +64,16 @@ impl Wallet {
         let is_shared = self.parts.speed().is_link_unmeasured()
             || (self.parts.link.seemed_narrow() && calls_towers);
         let is_sparing = self.parts.link.effort().is_sparing(self.parts.context.now_ms());
-        Outlook { round_trip, is_shared, is_sparing, urgency: self.parts.link.effort().urgency() }
+        let (urgency, clean_run) =
+            (self.parts.link.effort().urgency(), self.parts.link_history.clean_run);
+        Outlook { round_trip, is_shared, is_sparing, urgency, clean_run }
+    }
+
+    /// What the transport has seen of losses on `link`, for the next [`Self::outlook`].
+    pub fn note_clean_run(&mut self, link: LinkId, run: CleanRun) {
+        if self.parts.link.is_relay_link(link) {
+            self.parts.link_history.note_clean_run(run);
+        }
     }
 
     /// It never changes.

@@ -5,15 +5,22 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use tallyfern_net::datagram::{
-    Courier, Datagram, Hello, Kind, MAX_DATAGRAM_BYTES, Notice, Outlook, Packet, Piece, Sealed, Way,
+    Courier, Datagram, Hello, Kind, MAX_DATAGRAM_BYTES, Notice, Outlook, Packet, Piece, Sealed,
+    Tail, Way,
 };
 use tallyfern_wire::codec;
 
 use super::spoiled;
 use crate::dice::Dice;
 
-const HELLO: Hello =
-    Hello { stamp: 1, round_trip_ms: 300, mark: 0, message: &[1; 120], padding_bytes: 200 };
+const HELLO: Hello = Hello {
+    stamp: 1,
+    round_trip_ms: 300,
+    mark: 0,
+    is_clean: false,
+    message: &[1; 120],
+    tail: Tail::Padding(200),
+};
 const STEPS: u32 = 40;
 
 pub fn datagram(dice: &mut Dice) -> Option<()> {
@@ -22,7 +29,7 @@ pub fn datagram(dice: &mut Dice) -> Option<()> {
     let notice =
         Datagram::Notice(dice.of([Enlist, Renew, Receipt, TakenOver, Gone, Server]), [1; 8]);
     let welcome = Datagram::Sealed(Sealed { welcome: Some((1, &[4; 48])), ..sealed });
-    let piece = Datagram::Piece(Piece { id: [1; 8], place: 0, count: 2, bytes: &[5; 30] });
+    let piece = Datagram::Piece(Piece { id: [1; 8], place: 0, whole_bytes: 2000, bytes: &[5; 30] });
     let valid = dice.of([notice, piece, Datagram::Hello(HELLO), Datagram::Sealed(sealed), welcome]);
     let bytes = spoiled(valid.to_bytes(), dice);
     let datagram = Datagram::read(&bytes)?;

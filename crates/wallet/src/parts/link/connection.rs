@@ -131,11 +131,12 @@ impl Connection {
         if self.may_be_narrow() { self.uploaded_ms.saturating_sub(now_ms) } else { 0 }
     }
 
-    /// Other connections have sent `bytes`.
-    pub fn share(&mut self, bytes: u64, now_ms: u64) {
+    /// `bytes` have gone beside this connection. Gives when the link will have carried all such.
+    pub fn share(&mut self, bytes: u64, now_ms: u64) -> u64 {
         if self.may_be_narrow() {
             self.shared_ms = self.shared_ms.max(now_ms) + self.transfer_ms(bytes);
         }
+        self.shared_ms
     }
 
     pub fn on_frame(&mut self, bytes: &[u8], now_ms: u64) {

@@ -307,7 +307,7 @@ impl RelayLink {
     /// So many bytes have gone to towers, and a ping would wait behind them.
     pub fn share_link(&mut self, bytes: u64, context: &Context) {
         let now_ms = context.now_ms();
-        self.connection_mut().into_iter().for_each(|it| it.share(bytes, now_ms));
+        self.connection_mut().into_iter().for_each(|it| _ = it.share(bytes, now_ms));
     }
 
     /// Queues a message for the relay. With no session it is dropped: each session starts afresh.
@@ -329,8 +329,12 @@ impl RelayLink {
         else {
             return MAX_BATCH;
         };
-        let is_claiming = !home.channel.newest_state().claims.is_empty();
-        session.offers.most(dial_took_ms, is_claiming || !session.inbox.is_empty())
+        session.offers.most(dial_took_ms, self.is_collecting(home))
+    }
+
+    pub fn is_collecting(&self, home: &Home) -> bool {
+        !home.channel.newest_state().claims.is_empty()
+            || self.session().is_some_and(|it| !it.inbox.is_empty())
     }
 
     pub fn talk(&mut self) -> &mut Session {

@@ -1,7 +1,7 @@
 //! What lasts as long as one conversation. Each concern owns its part.
 
 use tallyfern_wire::frame::Frames;
-use tallyfern_wire::phone::{ChannelStatus, ToRelay};
+use tallyfern_wire::phone::{ChannelStatus, MAX_EARLY_OFFERS, ToRelay};
 
 use crate::invariants::{Broken, holds};
 use crate::parts::channels::application::Application;
@@ -117,6 +117,15 @@ impl Session {
         if matches!(message, ToRelay::Upload(_)) {
             self.frames.end_frame();
         }
+    }
+
+    /// The relay proposes what a frame has brought, so a batch and the guess behind it share one. What
+    /// has been said before a long batch does not wait for it.
+    pub fn say_offers(&mut self, offers: &[ToRelay]) {
+        if offers.len() > MAX_EARLY_OFFERS {
+            self.frames.end_frame();
+        }
+        offers.iter().for_each(|offer| self.frames.push_in_batch(offer));
     }
 
     /// `Ready` goes last, so that the relay's first update takes in all that the phone wants.

@@ -32,6 +32,8 @@ pub(crate) struct Offers {
     is_updating: bool,
     /// Offers since the last update or full batch. Older ones would make the link look wide.
     fresh: usize,
+    /// Until then none is made beside letters.
+    gives_way_until_ms: u64,
     pace: Pace,
 }
 
@@ -56,6 +58,14 @@ impl Offers {
     /// How many may stand.
     pub fn most(&self, dial_took_ms: u64, has_letters: bool) -> usize {
         self.pace.most(dial_took_ms, has_letters, self.is_updating)
+    }
+
+    pub fn give_way_until(&mut self, at_ms: u64) {
+        self.gives_way_until_ms = at_ms;
+    }
+
+    pub fn gives_way_until_ms(&self) -> u64 {
+        self.gives_way_until_ms
     }
 
     /// Tells whether a ping is to time it.

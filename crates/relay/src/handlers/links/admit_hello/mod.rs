@@ -123,7 +123,7 @@ impl AdmitHelloHandler<'_> {
             self.effects.close(connection);
             return None;
         }
-        let stand_in = hello.stand_in(bytes.len());
+        let stand_in = hello.stand_in();
         let token = takeover_token(&phone, stand_in.as_deref().unwrap_or(bytes));
         let taken = LastHello::new(&hello, token);
         self.members.on_hello_taken(phone, taken);

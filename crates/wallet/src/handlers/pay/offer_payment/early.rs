@@ -44,7 +44,7 @@ impl OfferPaymentHandler<'_> {
         }
     }
 
-    /// A longer outbox waits for the greeting, which shows how wide the link is.
+    /// The rest of a long outbox waits for the greeting, which shows how wide the link is.
     pub fn offer_early(&mut self, hello: &mut Hello) {
         if self.add_early_offers(hello).is_none() {
             (hello.offers, hello.presigned) = (Vec::new(), None);
@@ -61,21 +61,42 @@ impl OfferPaymentHandler<'_> {
         }
     }
 
+    /// If the link has become narrow, it is still carrying them. A long outbox has then had its share
+    /// of the link, and leaves it to the letters for a while.
+    pub fn on_offers_missed(&mut self) {
+        let (count, now_ms) = (self.link.talk().offers.standing().len(), self.context.now_ms());
+        self.link.talk().offers.forget_all();
+        let bytes = (count * MAX_LONG_HELLO_BYTES / MAX_EARLY_OFFERS) as u64;
+        if let Some(connection) = self.link.connection_mut().filter(|it| it.may_be_narrow()) {
+            let until_ms = connection.share(bytes, now_ms);
+            if count > MAX_EARLY_OFFERS / 2 {
+                connection.session_mut().offers.give_way_until(until_ms);
+            }
+        }
+    }
+
+    pub(super) fn gives_way_to_letters(&mut self) -> bool {
+        let until_ms = self.link.session().map_or(0, |it| it.offers.gives_way_until_ms());
+        self.channels.usable_home().is_some_and(|home| self.link.is_collecting(home))
+            && !self.effects.is_due(self.context, until_ms)
+    }
+
     fn add_early_offers(&mut self, hello: &mut Hello) -> Option<()> {
         // A hello has a question only if the channel is in use.
         let home = self.channels.usable_home().filter(|_| hello.question.is_some())?;
         (home.channel.is_at_rest() && self.funds.wish.is_none() && !self.reorgs().is_unfunded())
             .then_some(())?;
         let chosen = self.payments().offerable(home, &BTreeSet::new());
+        let mut bytes = codec::encode(hello).len();
         let most_bytes = if self.may_send_long_hello() {
-            (chosen.len() <= MAX_EARLY_OFFERS).then_some(MAX_LONG_HELLO_BYTES)?
+            MAX_LONG_HELLO_BYTES
         } else {
             // On a narrow link the rest could not follow at once, and would wait for those that went.
-            (chosen.len() <= QUICK_OFFERS).then_some(MAX_QUICK_HELLO_BYTES)?
+            (chosen.len() <= QUICK_OFFERS).then_some(MAX_QUICK_HELLO_BYTES.saturating_sub(bytes))?
         };
-        let terms: Option<Vec<_>> = chosen.iter().map(|hash| self.early_terms(hash)).collect();
-        let mut bytes = codec::encode(hello).len();
-        for (&hash, (height, guess)) in chosen.iter().zip(terms?) {
+        for hash in chosen.into_iter().take(MAX_EARLY_OFFERS) {
+            // One that needs the true height follows the greeting, and is saved no later for these.
+            let Some((height, guess)) = self.early_terms(&hash) else { continue };
             let offer = self.make_offer(hash, height, &Lookups::default()).ok()?;
             let early = EarlyOffer { offer, guess };
             bytes += codec::encode(&early).len();

@@ -31,6 +31,9 @@ impl OfferPaymentHandler<'_> {
         if let Some(at_ms) = self.link.session().and_then(|it| it.offers.next_return_ms(now_ms)) {
             self.effects.is_due(self.context, at_ms);
         }
+        if self.gives_way_to_letters() {
+            return;
+        }
         let (Some(session), Some(home)) =
             (self.conversation().trading_session(), self.channels.usable_home())
         else {
@@ -39,6 +42,7 @@ impl OfferPaymentHandler<'_> {
         // New payments wait while towers are out, so that claims and refunds never have to.
         let Some(reckoning) = self.heights().reckoned_height() else { return };
         let (most, before) = (self.link.most_offers(home), session.offers.standing().len());
+        let mut batch = Vec::new();
         for hash in self.payments().offerable(home, session.offers.standing()) {
             let height = self.payments().start_of_life(&hash, reckoning);
             let Some(height) = height.filter(|_| !self.awaits_tip(&hash, reckoning)) else { break };
@@ -54,13 +58,14 @@ impl OfferPaymentHandler<'_> {
             self.link.talk().lookups = lookups;
             match offer {
                 Ok(offer) => {
-                    self.link.say(&offer);
+                    batch.push(offer);
                     self.link.talk().offers.make(hash);
                     self.link.talk().presigning.give(Cue::Change);
                 }
                 Err(reason) => self.outgoing.show_rejected(&hash, reason, self.effects),
             }
         }
+        self.link.talk().say_offers(&batch);
         // The hello's offers stand beside a whole batch, once the phone has signed for them.
         let is_full = before < most && self.link.talk().offers.standing().len() >= most;
         let link_ms = self.link.dial_and_round_trip_ms();
