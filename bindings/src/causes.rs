@@ -31,6 +31,14 @@ enum Rejection {
     Cancelled,
     /// It waited in the outbox for too long.
     Unsent,
+    /// The operator has suspended this wallet.
+    Suspended,
+    /// It is over the limit that `own_pass` has for one payment.
+    PaymentLimit,
+    /// Likewise, for a day.
+    DayLimit,
+    /// The wallet has moved, and its last relay is down. Try again later.
+    LimitsUnknown,
 }
 
 /// What kept a sync from finishing.

@@ -13,6 +13,7 @@ mod logging;
 mod making;
 mod numbers;
 mod online;
+mod pass;
 mod purse;
 mod records;
 mod sales;

@@ -57,7 +57,7 @@ enum Command {
     Deploy(operator::deploy::Options),
     /// Show or change the network's rules for its customers.
     Policy(operator::policy::Options),
-    /// Keep the register of phone numbers and till numbers, and answer phones from it.
+    /// Keep the register of phone numbers, till numbers and passes, and answer from it.
     Registrar(operator::registrar::Options),
     /// Show how a running network is: leaders, slack, held payments, funds, towers and breaches.
     Status(operator::status::Options),

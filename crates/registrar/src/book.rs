@@ -1,4 +1,4 @@
-//! The numbers, in SQLite. Memory holds only its cache of pages, however many they are.
+//! The numbers and the passes, in SQLite. Memory holds only its cache of pages, however many they are.
 
 use std::path::Path;
 use std::time::Duration;
@@ -29,7 +29,22 @@ const SCHEMA: &str = "
         caller BLOB NOT NULL,
         number INTEGER NOT NULL,
         PRIMARY KEY (day, caller, number)
-    ) STRICT, WITHOUT ROWID;";
+    ) STRICT, WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS passes (
+        holder BLOB PRIMARY KEY,
+        tier INTEGER NOT NULL,
+        is_suspended INTEGER NOT NULL
+    ) STRICT, WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS seats (
+        holder BLOB NOT NULL,
+        relay INTEGER NOT NULL,
+        stage INTEGER NOT NULL,
+        usage BLOB NOT NULL,
+        version INTEGER NOT NULL,
+        is_due INTEGER NOT NULL,
+        PRIMARY KEY (holder, relay)
+    ) STRICT, WITHOUT ROWID;
+    CREATE INDEX IF NOT EXISTS seats_due ON seats (relay) WHERE is_due;";
 /// Each question counts its caller's rows of the day.
 const MAX_LOOKUPS_A_DAY: u32 = 100_000;
 const LOCK_WAIT: Duration = Duration::from_secs(8);
@@ -41,11 +56,15 @@ pub enum BookError {
     Invalid(String),
     #[error("{0} belongs to another wallet. If it has changed hands, say so with `replace`")]
     Taken(Number),
+    #[error("{0} is not registered")]
+    Unlisted(Number),
+    #[error("that wallet has no pass")]
+    NoPass,
     #[error("the book cannot be used: {0}")]
     Storage(#[from] rusqlite::Error),
 }
 
-fn invalid(cause: impl ToString) -> BookError {
+pub(crate) fn invalid(cause: impl ToString) -> BookError {
     BookError::Invalid(cause.to_string())
 }
 
@@ -73,8 +92,8 @@ pub struct Entry {
 pub(crate) type Row = (Name, Vec<u8>);
 
 pub struct Book {
-    connection: Connection,
-    config: Config,
+    pub(crate) connection: Connection,
+    pub(crate) config: Config,
 }
 
 impl Book {
@@ -222,14 +241,15 @@ mod tests {
     use tallyfern_wire::crypto::{DhPublic, VerifyKey};
 
     use super::*;
-    use crate::{Folder, dialling_of};
+    use crate::dialling_of;
 
     #[test]
     fn strangers_share_one_limit_however_many_keys_they_make_and_it_ends_with_the_day() {
         let dir = tempfile::tempdir().unwrap();
-        let folder =
-            Folder::create(dir.path(), VerifyKey([1; 32]), "a:1", dialling_of("KE").unwrap());
-        let mut book = folder.unwrap().book().unwrap();
+        let config = Config::new(VerifyKey([1; 32]), "a:1", dialling_of("KE").unwrap());
+        let path = dir.path().join("book");
+        Book::create(&path).unwrap();
+        let mut book = Book::open(&path, config).unwrap();
         let mut answered = |key: u8, first: u32, day: u64| {
             let numbers = (first..first + 256).map(|it| book.number(&format!("5{it:05}")).unwrap());
             let numbers = Vec::from_iter(numbers);

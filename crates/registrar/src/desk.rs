@@ -9,6 +9,9 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
 use tallyfern_admin::http::{Answer, Handler, Request, StatusCode, answer};
+use tallyfern_wire::directory::Directory;
+use tallyfern_wire::pass::PassRules;
+use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 use crate::{Book, BookError, Folder, NewEntry};
@@ -23,6 +26,7 @@ impl From<BookError> for (StatusCode, String) {
         let status = match error {
             BookError::Invalid(_) => StatusCode::UNPROCESSABLE_ENTITY,
             BookError::Taken(_) => StatusCode::CONFLICT,
+            BookError::Unlisted(_) | BookError::NoPass => StatusCode::NOT_FOUND,
             BookError::Storage(_) => StatusCode::INTERNAL_SERVER_ERROR,
         };
         (status, error.to_string())
@@ -32,11 +36,12 @@ impl From<BookError> for (StatusCode, String) {
 pub(crate) struct Desk {
     book: Arc<Mutex<Book>>,
     token: String,
+    directory: watch::Receiver<Directory>,
 }
 
 impl Desk {
-    pub fn open(folder: &Folder) -> anyhow::Result<Self> {
-        Ok(Self { book: Arc::new(folder.book()?.into()), token: folder.token()? })
+    pub fn open(folder: &Folder, directory: watch::Receiver<Directory>) -> anyhow::Result<Self> {
+        Ok(Self { book: Arc::new(folder.book()?.into()), token: folder.token()?, directory })
     }
 
     fn admits(&self, request: &Request) -> bool {
@@ -56,11 +61,11 @@ impl Desk {
             |_| (StatusCode::PAYLOAD_TOO_LARGE, format!("a body has up to {MAX_BODY_BYTES} bytes"));
         let body =
             Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(too_large)?.to_bytes();
-        let book = self.book.clone();
+        let (book, rules) = (self.book.clone(), self.directory.borrow().policy().passes);
         let work = move || {
             let path = percent_decode_str(head.uri.path()).decode_utf8_lossy();
             let mut book = book.lock().expect("a panic ends the process");
-            route(&mut book, head.method.as_str(), &path, &body)
+            route(&mut book, &rules, head.method.as_str(), &path, &body)
         };
         spawn_blocking(work)
             .await
@@ -81,41 +86,58 @@ fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, (StatusCode, String)> {
     serde_json::from_slice(body).map_err(|cause| (StatusCode::BAD_REQUEST, cause.to_string()))
 }
 
-fn route(book: &mut Book, method: &str, path: &str, body: &[u8]) -> Outcome {
+fn route(book: &mut Book, rules: &PassRules, method: &str, path: &str, body: &[u8]) -> Outcome {
     match (method, &Vec::from_iter(path.split('/'))[..]) {
         ("PUT", ["", "v1", "numbers", number]) => {
             let number = book.number(number)?;
             let is_new = book.put_all(&[(number, parse(body)?)])? > 0;
-            Ok((
-                if is_new { StatusCode::CREATED } else { StatusCode::OK },
-                json!(book.get(number)?),
-            ))
+            Ok((stored(is_new), json!(book.get(number)?)))
         }
         ("GET", ["", "v1", "numbers", number]) => {
             let number = book.number(number)?;
-            let unlisted = || (StatusCode::NOT_FOUND, format!("{number} is not registered"));
-            Ok((StatusCode::OK, json!(book.get(number)?.ok_or_else(unlisted)?)))
+            Ok((StatusCode::OK, json!(book.get(number)?.ok_or(BookError::Unlisted(number))?)))
         }
         ("DELETE", ["", "v1", "numbers", number]) => {
             book.remove(book.number(number)?)?;
             Ok((StatusCode::OK, json!({})))
         }
-        ("POST", ["", "v1", "numbers"]) => put_many(book, parse(body)?),
+        ("POST", ["", "v1", "numbers"]) => {
+            let entries: Vec<(_, NewEntry)> = parse_many(body, |it| book.number(it))?;
+            Ok((StatusCode::OK, json!({"new": book.put_all(&entries)?})))
+        }
+        ("PUT", ["", "v1", "passes", wallet]) => {
+            let wallet = book.wallet(wallet)?;
+            let is_new = book.put_passes(&[(wallet, parse(body)?)], rules)? > 0;
+            Ok((stored(is_new), json!(book.pass(wallet, rules)?)))
+        }
+        ("GET", ["", "v1", "passes", wallet]) => {
+            Ok((StatusCode::OK, json!(book.pass(book.wallet(wallet)?, rules)?)))
+        }
+        ("POST", ["", "v1", "passes"]) => {
+            let changes = parse_many(body, |it| book.wallet(it))?;
+            Ok((StatusCode::OK, json!({"new": book.put_passes(&changes, rules)?})))
+        }
         _ => Err((StatusCode::NOT_FOUND, "there is no such call".into())),
     }
 }
 
-fn put_many(book: &mut Book, entries: BTreeMap<String, NewEntry>) -> Outcome {
+fn stored(is_new: bool) -> StatusCode {
+    if is_new { StatusCode::CREATED } else { StatusCode::OK }
+}
+
+fn parse_many<Key, T: DeserializeOwned>(
+    body: &[u8],
+    read_key: impl Fn(&str) -> Result<Key, BookError>,
+) -> Result<Vec<(Key, T)>, (StatusCode, String)> {
+    let entries: BTreeMap<String, T> = parse(body)?;
     if entries.len() > MAX_ENTRIES {
-        return Err((
-            StatusCode::PAYLOAD_TOO_LARGE,
-            format!("a call has up to {MAX_ENTRIES} numbers"),
-        ));
+        let cause = format!("a call has up to {MAX_ENTRIES} entries");
+        return Err((StatusCode::PAYLOAD_TOO_LARGE, cause));
     }
-    let read = |(text, entry): (String, _)| match book.number(&text) {
-        Ok(number) => Ok((number, entry)),
-        Err(cause) => Err(BookError::Invalid(format!("{text:?}: {cause}"))),
+    let read = |(text, entry): (String, _)| match read_key(&text) {
+        Ok(key) => Ok((key, entry)),
+        Err(cause @ BookError::Storage(_)) => Err(cause.into()),
+        Err(cause) => Err(BookError::Invalid(format!("{text:?}: {cause}")).into()),
     };
-    let entries = entries.into_iter().map(read).collect::<Result<Vec<_>, _>>()?;
-    Ok((StatusCode::OK, json!({"new": book.put_all(&entries)?})))
+    entries.into_iter().map(read).collect()
 }

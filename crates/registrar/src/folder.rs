@@ -1,4 +1,4 @@
-//! A registrar's files: its settings, its key, the token of its HTTP interface, and the book.
+//! A registrar's files: its settings, its key, the token of its HTTP interface, the directory and the book.
 
 use std::fs::{self, DirBuilder};
 use std::io::Write;
@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::config::read_toml;
 use tallyfern_wire::crypto::{Secret, VerifyKey};
+use tallyfern_wire::directory::{Directory, SignedDirectory};
 use tallyfern_wire::files::sync_path;
 use tallyfern_wire::number::Dialling;
 use tallyfern_wire::registrar::Registrar;
@@ -21,6 +22,7 @@ use crate::Book;
 const CONFIG: &str = "registrar.toml";
 const KEY: &str = "key";
 const TOKEN: &str = "token";
+const DIRECTORY: &str = "directory.toml";
 const BOOK: &str = "numbers.db";
 /// A name, its colon and its port.
 const MAX_ADDRESS_BYTES: usize = 260;
@@ -40,6 +42,11 @@ pub(crate) struct Config {
 }
 
 impl Config {
+    pub fn new(authority: VerifyKey, address: &str, dialling: Dialling) -> Self {
+        let address = address.into();
+        Self { authority, address, lookups_a_day: 100, strangers_lookups_a_day: 1000, dialling }
+    }
+
     /// On every interface, unless the address is a loopback one.
     pub fn listen(&self) -> String {
         match self.address.parse::<SocketAddr>() {
@@ -55,6 +62,7 @@ fn port_of(address: &str) -> Option<u16> {
     port.parse().ok().filter(|&port| port > 0 && is_plain)
 }
 
+#[derive(Clone)]
 pub struct Folder {
     path: PathBuf,
     config: Config,
@@ -63,10 +71,11 @@ pub struct Folder {
 impl Folder {
     pub fn create(
         path: &Path,
-        authority: VerifyKey,
+        directory: &SignedDirectory,
         address: &str,
         dialling: Dialling,
     ) -> anyhow::Result<Self> {
+        let authority = directory.verified(None).map_err(anyhow::Error::msg)?.authority;
         ensure!(
             port_of(address).is_some(),
             "an address is HOST:PORT, such as numbers.example:7440"
@@ -74,14 +83,8 @@ impl Folder {
         ensure!(!path.join(CONFIG).exists(), "{} has a registrar already", path.display());
         let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
         made.with_context(|| format!("cannot create {}", path.display()))?;
-        let config = Config {
-            authority,
-            address: address.into(),
-            lookups_a_day: 100,
-            strangers_lookups_a_day: 1000,
-            dialling,
-        };
-        let folder = Self { path: path.into(), config };
+        let folder = Self { path: path.into(), config: Config::new(authority, address, dialling) };
+        folder.write(DIRECTORY, toml::to_string(directory)?.trim_end())?;
         folder.replace_key()?;
         folder.write(TOKEN, &hex::encode(Secret::random().0))?;
         // The folder may have been there, open to all, and SQLite's own files take this one's mode.
@@ -112,6 +115,21 @@ impl Folder {
         let (seed, Config { address, dialling, .. }) = (self.seed()?, self.config.clone());
         let (key, link_key) = (seed.identity_key().public(), seed.link_key().public());
         Ok(Registrar { key, link_key, address, dialling })
+    }
+
+    /// The latest that it has seen.
+    pub fn directory(&self) -> anyhow::Result<Directory> {
+        Ok(Directory::read(&self.path.join(DIRECTORY), Some(&self.config.authority))?)
+    }
+
+    /// One that is no later changes nothing.
+    pub(crate) fn keep_directory(&self, signed: &SignedDirectory) -> anyhow::Result<()> {
+        let (known, later) = (self.directory()?, signed.verified(None).map_err(anyhow::Error::msg)?);
+        if !later.is_later_than(&known) {
+            return Ok(());
+        }
+        later.check_follows(&known).map_err(anyhow::Error::msg)?;
+        self.write(DIRECTORY, toml::to_string(signed)?.trim_end())
     }
 
     pub fn book(&self) -> anyhow::Result<Book> {

@@ -1,22 +1,31 @@
-//! The registrar: the operator's register of numbers. See `docs/numbers.md`.
+//! The registrar: the operator's register of numbers and passes. See `docs/numbers.md` and `docs/passes.md`.
 //!
 //! The operator's systems write the [`Book`] over HTTP, and phones ask for numbers on a link of
 //! their own. No relay takes part, so none can change an answer or keep an old one.
+//! Passes go to the relays, through the [`Liaison`].
 
 mod book;
 mod country;
 mod desk;
 mod folder;
+mod liaison;
 mod lookups;
+mod passes;
+mod relays;
+mod seats;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use tallyfern_net::{Limits, Switchboard};
+use tokio::sync::watch;
 
 pub use self::book::{Book, BookError, Entry, NewEntry};
 pub use self::country::dialling_of;
 pub use self::folder::Folder;
+pub use self::liaison::Liaison;
+pub use self::passes::{IssuedPass, PassChange};
+pub use self::relays::latest_directory;
 
 /// Gives the address of the HTTP interface, and the work, which ends only if it fails.
 pub async fn start(
@@ -26,7 +35,10 @@ pub async fn start(
     let (switchboard, calls) = Switchboard::new();
     let (link_key, lookups) =
         (Arc::new(folder.seed()?.link_key()), lookups::Lookups::open(folder)?);
-    let desk = Arc::new(desk::Desk::open(folder)?);
+    let (latest, directory) = watch::channel(folder.directory()?);
+    let desk = Arc::new(desk::Desk::open(folder, directory.clone())?);
+    let following = relays::follow_directory(folder.clone(), latest);
+    let passes = relays::serve_relays(Liaison::new(folder.book()?), link_key.clone(), directory);
     let listen = folder.config().listen();
     switchboard.listen_for_phones(&listen, link_key, |_| Some(Limits::phones())).await?;
     let (socket, bound) = tallyfern_net::bind(&http.to_string()).await?;
@@ -34,6 +46,8 @@ pub async fn start(
         tokio::select! {
             () = tallyfern_admin::http::serve(socket, desk) => Ok(()),
             ended = lookups.answer_all(&switchboard, calls) => ended,
+            () = following => Ok(()),
+            ended = passes => ended,
         }
     };
     Ok((bound, work))

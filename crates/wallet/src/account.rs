@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tallyfern_net::datagram::CleanRun;
+use tallyfern_wire::pass::Allowance;
 use tallyfern_wire::upgrade::{self, Format, Layout};
 use tallyfern_wire::{Amount, RelayId, codec};
 
@@ -118,6 +119,8 @@ layout! {
     given_up: BTreeSet<RelayId> = recovery.given_up,
     #[serde(with = "upgrade::added_since_0_8")]
     contacts: Contacts = contacts,
+    #[serde(with = "upgrade::added_since_0_8")]
+    allowance: Option<Allowance> = funds.allowance,
 }
 
 impl Account {
@@ -165,6 +168,7 @@ impl Account {
             till: TillRecord::default(),
             profile: DatedProfile::default(),
             contacts: Contacts::default(),
+            allowance: None,
         }
     }
 }
@@ -218,6 +222,7 @@ impl Parts {
                 wish: account.wish,
                 coins: account.coins,
                 past_fees: account.past_fees,
+                allowance: account.allowance,
             }),
             relays: Stored::new(RelaysRecord {
                 relay: account.relay,

@@ -125,6 +125,7 @@ pub use records::orders::Update;
 pub use records::orders::{OpenError, Opening};
 pub use records::orders::{Order, PayError};
 pub use records::outgoing::{Expiry, Outgoing, OutgoingStage};
+pub use records::pass::OwnPass;
 pub use records::payment::{Direction, Payment};
 pub use records::phase::CloseReport;
 pub use records::purchase::Purchase;

@@ -13,6 +13,7 @@ use crate::directory::{DirectoryDifference, DirectoryDigests, SignedDirectory};
 use crate::envelope::{Attestation, Challenge, Envelope, GatedReveal};
 use crate::features::Features;
 use crate::forwarding::{Bucket, Forwarding};
+use crate::pass::Allowance;
 use crate::payment::{Face, Letter, Notice, SpareKey};
 use crate::peer::Revoked;
 use crate::purse::{Assigned, Assignment, Backing, NoteOffer};
@@ -344,6 +345,9 @@ pub enum ToPhone {
     OffersMissed,
     /// Answers `AskBacking` for the purse of this note: the relay that it is bound to is out of reach.
     BackingWaits(PaymentHash),
+    /// If the network requires passes: in a greeting, when the pass changes, and ahead of an
+    /// `OpenRefused` that it causes.
+    Pass(Allowance),
 }
 
 /// How much of a sale the letters are that a payee names together.
@@ -410,6 +414,14 @@ pub enum Rejection {
     Cancelled,
     #[error("the payment waited in the outbox for too long, and was not sent")]
     Unsent,
+    #[error("the operator has suspended this wallet")]
+    Suspended,
+    #[error("the amount is over this wallet's limit for one payment")]
+    PaymentLimit,
+    #[error("the payment would take this wallet over its limit for a day")]
+    DayLimit,
+    #[error("the relay has yet to learn what this wallet has paid at another; try again later")]
+    LimitsUnknown,
 }
 
 /// Enough of a preimage to prove a delivery to the payer, who knows the rest.

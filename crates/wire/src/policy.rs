@@ -2,9 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::crypto::DhPublic;
 use crate::deadlines::{DEFAULT_EXPIRY_BLOCKS, MAX_EXPIRY_BLOCKS};
 use crate::directory::{Directory, LaterFields};
 use crate::invoice::Invoice;
+use crate::pass::PassRules;
 use crate::registrar::Registrar;
 use crate::{Height, codec};
 
@@ -13,11 +15,12 @@ pub struct Policy {
     /// The most blocks to collect in that an invoice can ask for. A payer may give more.
     pub longest_collect: Height,
     pub registrar: Option<Registrar>,
+    pub passes: PassRules,
 }
 
 impl Default for Policy {
     fn default() -> Self {
-        Self { longest_collect: 7 * DEFAULT_EXPIRY_BLOCKS, registrar: None }
+        Self { longest_collect: 7 * DEFAULT_EXPIRY_BLOCKS, registrar: None, passes: PassRules::default() }
     }
 }
 
@@ -30,6 +33,10 @@ impl From<&Policy> for LaterFields {
 impl Directory {
     pub fn policy(&self) -> Policy {
         codec::decode_padded(&self.later.0).unwrap_or_default()
+    }
+
+    pub fn is_registrars_key(&self, link_key: &DhPublic) -> bool {
+        self.policy().registrar.is_some_and(|it| it.link_key == *link_key)
     }
 
     /// The policy's bound, as far as relays hold a payment for so long.

@@ -7,6 +7,7 @@ pub mod payment;
 pub mod policy;
 pub mod registrar;
 pub mod status;
+mod tiers;
 pub mod winding;
 
 use std::num::NonZeroUsize;

@@ -11,6 +11,7 @@ use tallyfern_wire::directory::Directory;
 use tallyfern_wire::policy::Policy;
 use tallyfern_wire::registrar::Registrar;
 
+use super::tiers::{self, PassOptions};
 use crate::roster::Cluster;
 use crate::terminal::{harmless, say};
 
@@ -18,6 +19,7 @@ use crate::terminal::{harmless, say};
 #[command(after_help = "Examples:
   tallyfern policy
   tallyfern policy --longest-collect 14d --key ~/signing.key
+  tallyfern policy --tier basic --payment 70000 --day 150000 --balance 300000 --passes on
 
 Wallets follow a change from their next sync on.")]
 pub struct Options {
@@ -31,6 +33,8 @@ pub struct Options {
     /// Revoke the registrar's key, and have none.
     #[arg(long, conflicts_with = "registrar")]
     no_registrar: bool,
+    #[command(flatten)]
+    passes: PassOptions,
     /// For a deployment: the file of the key that signs the directory.
     #[arg(long, value_name = "FILE", env = "TALLYFERN_SIGNING_KEY")]
     key: Option<PathBuf>,
@@ -48,6 +52,7 @@ impl Options {
         }
         policy.registrar =
             self.registrar.clone().or(policy.registrar).filter(|_| !self.no_registrar);
+        self.passes.change(&mut policy, directory.currency.as_ref())?;
         Ok(Some(policy).filter(|it| *it != directory.policy()))
     }
 
@@ -86,5 +91,6 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
             it.key
         )
     }))?;
+    say(tiers::in_words(&directory))?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,21 +1,25 @@
-//! `registrar`: the register of phone numbers and till numbers.
+//! `registrar`: the register of phone numbers, till numbers and passes.
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
-use tallyfern_registrar::{Book, Folder, NewEntry, dialling_of};
-use tallyfern_wire::directory::Directory;
+use tallyfern_registrar::{Book, Folder, NewEntry, PassChange, dialling_of, latest_directory};
+use tallyfern_wire::directory::SignedDirectory;
 
+use super::block_on;
 use crate::process::{self, LogFormat};
 use crate::terminal::{say, warn};
 use crate::up::DEFAULT_DATA_DIR;
 
 /// For handshakes and callers. The book has threads of its own.
 const THREADS: NonZeroUsize = NonZeroUsize::new(2).unwrap();
+const RELAY_PATIENCE: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(Args)]
 #[command(after_help = "Example, while `tallyfern up` runs in this folder:
@@ -49,7 +53,7 @@ enum Command {
     Code,
     /// Replace its key, and print the new code. The numbers stay.
     NewKey,
-    /// Answer phones, and the operator's systems.
+    /// Answer phones, relays and the operator's systems.
     Serve {
         /// It speaks plain HTTP, so keep it on a private network. Port 0 takes a free one.
         #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7430")]
@@ -75,14 +79,26 @@ enum Command {
     Show { number: String },
     /// Take a number out of the register.
     Remove { number: String },
+    /// Show a wallet's pass as JSON, or give it one in a tier.
+    Pass {
+        /// The id that `wallet pass` shows, its invoice, or a number that is registered for it.
+        wallet: String,
+        /// One of those that `tallyfern policy` lists.
+        #[arg(long)]
+        tier: Option<String>,
+    },
+    /// Stop a wallet from paying and from taking new money. It can still collect what is held, and leave.
+    Suspend { wallet: String },
+    /// End a wallet's suspension.
+    Reinstate { wallet: String },
 }
 
 pub fn run(Options { command, folder: path }: &Options) -> anyhow::Result<ExitCode> {
     let open = || Folder::open(path);
     match command {
         Command::Init { country, address, data } => {
-            let authority = Directory::read(&data.join("directory.toml"), None)?.authority;
-            say(Folder::create(path, authority, address, dialling_of(country)?)?.entry()?)?
+            let directory = SignedDirectory::read(&data.join("directory.toml"))?;
+            say(Folder::create(path, &directory, address, dialling_of(country)?)?.entry()?)?
         }
         Command::Code => say(open()?.entry()?)?,
         Command::NewKey => {
@@ -107,6 +123,9 @@ pub fn run(Options { command, folder: path }: &Options) -> anyhow::Result<ExitCo
             book.remove(number)?;
             say(format_args!("{number} is not registered."))?
         }
+        Command::Pass { wallet, tier } => change_pass(&open()?, wallet, tier.clone(), None)?,
+        Command::Suspend { wallet } => change_pass(&open()?, wallet, None, Some(true))?,
+        Command::Reinstate { wallet } => change_pass(&open()?, wallet, None, Some(false))?,
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -115,6 +134,31 @@ fn show(book: &Book, number: &str) -> anyhow::Result<()> {
     let number = book.number(number)?;
     let entry = book.get(number)?.with_context(|| format!("{number} is not registered"))?;
     Ok(say(serde_json::to_string(&entry)?)?)
+}
+
+/// Waits a moment for the wallet's relay, and shows the pass.
+fn change_pass(
+    folder: &Folder,
+    wallet: &str,
+    tier: Option<String>,
+    is_suspended: Option<bool>,
+) -> anyhow::Result<()> {
+    let (mut book, rules) = (folder.book()?, block_on(latest_directory(folder))?.policy().passes);
+    let (wallet, is_change) = (book.wallet(wallet)?, tier.is_some() || is_suspended.is_some());
+    if is_change {
+        book.put_passes(&[(wallet, PassChange { tier, is_suspended })], &rules)?;
+    }
+    let until = Instant::now() + if is_change { RELAY_PATIENCE } else { Duration::ZERO };
+    while !book.pass(wallet, &rules)?.is_in_force && Instant::now() < until {
+        std::thread::sleep(LOOK_EVERY);
+    }
+    let pass = book.pass(wallet, &rules)?;
+    if !rules.are_required() {
+        warn("The network requires no passes, so this one limits nothing.");
+    } else if !pass.is_in_force {
+        warn("Its relay has yet to hear of this. It will, once it and `registrar serve` both run.");
+    }
+    Ok(say(serde_json::to_string(&pass)?)?)
 }
 
 /// No signal is handled: all that it has acknowledged is on the disk.

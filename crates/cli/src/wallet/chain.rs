@@ -54,6 +54,13 @@ pub async fn deposit(
     online.refuse_read_only()?;
     online.finish().await;
     synced.map_err(unfinished("the deposit"))?;
+    if online.phone.wallet().has_coins_over_limit() {
+        bail!(
+            "{} stays on chain, as this wallet's pass has no room for it. A sync takes each coin in \
+             once it fits, and `withdraw` or `leave` sends it on",
+            online.printer.money(online.phone.wallet().balance().on_chain)
+        );
+    }
     if (1..=2 * SPLICE_FEE).contains(&online.phone.wallet().balance().on_chain) {
         let [fee, least] = [SPLICE_FEE, 2 * SPLICE_FEE].map(|it| online.printer.money(it));
         online.printer.warn(format_args!(

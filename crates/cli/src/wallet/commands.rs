@@ -185,6 +185,9 @@ pub enum Command {
     },
     /// Take some orders that a restored wallet cannot tell from those of the lost phone.
     AllowOrders(super::allowing::Options),
+    /// Show the wallet's id, and the limits that the operator has set for it.
+    #[command(after_help = "Example:\n  tallyfern wallet pass --json")]
+    Pass,
     /// Show the balance as of the last sync.
     #[command(after_help = "Example:
   tallyfern wallet balance --json")]

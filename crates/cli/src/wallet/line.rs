@@ -185,6 +185,7 @@ pub enum Line {
     },
     EqualOrder(EqualOrder),
     Balance(Holdings),
+    Pass(super::pass::PassLine),
     Payment(Row),
     Transfer(Row),
     #[serde(untagged)]

@@ -9,6 +9,7 @@ use tallyfern_wallet::phone::{FIRST_ROOM, MAX_BACKUP_BYTES, Phone, Status, Store
 use tallyfern_wire::RelayId;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::directory::{Directory, RelayStatus};
+use tallyfern_wire::pass::Barrier;
 
 use super::custody::Custody;
 use super::keys::keystore;
@@ -85,9 +86,16 @@ pub async fn new(common: &Common, options: &New, printer: &Printer) -> anyhow::R
     let mut online = online(phone, &options.budget, printer);
     open_channel(&mut online, options)
         .await
-        .map_err(|error| anyhow!("{error:#}\nThe wallet is kept: run `new` again to carry on."))?;
+        .map_err(|error| anyhow!("{error:#}\nThe wallet is kept: {}", next_step(&error)))?;
     online.finish().await;
     Ok(())
+}
+
+fn next_step(error: &anyhow::Error) -> &'static str {
+    match error.to_string().contains(&Barrier::NoPass.to_string()) {
+        true => "give the operator the id that `pass` shows, and then run `new` again.",
+        false => "run `new` again to carry on.",
+    }
 }
 
 fn create(common: &Common, options: &New) -> anyhow::Result<Phone> {

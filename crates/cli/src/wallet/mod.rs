@@ -20,6 +20,7 @@ mod offline;
 mod online;
 mod options;
 mod orders;
+mod pass;
 mod pay;
 mod printer;
 mod purse;
@@ -164,6 +165,7 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
             Ok(store()?.wallet().map(|it| purse::show_till(&it, printer))?)
         }
         Command::Contact(ContactCommand::List) => numbers::list(&store()?, printer),
+        Command::Pass => pass::show(&store()?.wallet()?, printer),
         Command::Accepted => stall::list_accepted(&store()?, printer),
         // The picture is written here, as a daemon has another folder.
         Command::Ticket(ticket) => {

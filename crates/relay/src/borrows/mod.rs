@@ -23,6 +23,7 @@ macro_rules! part {
     (peers) => { crate::parts::peers::Peers };
     (receipts) => { crate::parts::receipts::PhoneReceipts };
     (recent) => { crate::parts::recent::Recent };
+    (registrar) => { crate::parts::registrar::RegistrarLink };
     (releases) => { crate::parts::releases::Releases };
     (rollback) => { crate::parts::rollback::Rollback };
     (seeds) => { crate::parts::seeds::Seeds };

@@ -21,6 +21,11 @@ query! {
 }
 
 query! {
+    limits: LimitsQuery;
+    reads chain, channels, mail, members, payments;
+}
+
+query! {
     resolution: ResolutionQuery;
     reads chain, channels, closes, mail, payments, recent, rollback;
 }
@@ -74,8 +79,8 @@ handler! {
     admit_offer: AdmitOfferHandler;
     changes liquidity, payments;
     lends loans, mail, peers;
-    reads chain, channels, notes, recent, utxos;
-    calls keep_cover, position;
+    reads chain, channels, members, notes, recent, utxos;
+    calls keep_cover, limits, position;
 }
 
 handler! {
@@ -105,7 +110,7 @@ handler! {
     changes closes, gauges, mail, peers, receipts, sessions;
     lends payments;
     reads chain, channels, forwardings, members, notes, recent, releases, rollback;
-    calls decide_payment, wish_on_trunk;
+    calls decide_payment, limits, wish_on_trunk;
 }
 
 handler! {
@@ -184,6 +189,14 @@ handler! {
     lends closes, mail, payments, peers, receipts;
     reads chain, channels, forwardings, members, notes, recent, releases, rollback;
     calls keep_mailbox;
+}
+
+handler! {
+    keep_passes: KeepPassesHandler;
+    changes members, registrar, sessions;
+    lends closes, gauges, mail, pace, payments, peers, receipts, utxos;
+    reads chain, channels, forwardings, notes, recent, releases, rollback;
+    calls end_session, limits;
 }
 
 handler! {
@@ -272,7 +285,7 @@ handler! {
     changes members, seeds, sessions, utxos;
     lends channels, closes, gauges, liquidity, loans, mail, pace, payments, peers, receipts, towers;
     reads chain, forwardings, notes, recent, releases, rollback;
-    calls budget, claim_letters, close_channel, enrol_channel, follow_funding, room, stake_coins;
+    calls budget, claim_letters, close_channel, enrol_channel, follow_funding, limits, room, stake_coins;
 }
 
 handler! {
@@ -415,6 +428,7 @@ impl Parts {
     work_ahead!(pub);
     update_channel!(pub);
     end_session!(pub);
+    keep_passes!(pub);
     answer_payer!(pub);
     assign_notes!(pub);
     back_notes!(pub);

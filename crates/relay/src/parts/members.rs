@@ -1,6 +1,7 @@
 //! Every phone that has ever had a channel here, with its last hello and its latest restore.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_admin::Tally;
@@ -13,6 +14,7 @@ use tallyfern_wire::phone::Hello;
 use tallyfern_wire::{PhoneId, Tag, upgrade};
 
 use crate::invariants::{Broken, holds};
+use crate::parts::passes::Passes;
 use crate::store::{Indexer, LoadError, PagedTable, Prefix, Readings, Sums, stored};
 
 /// The latest restore of a phone's words that this relay has heard of.
@@ -70,9 +72,10 @@ pub(crate) struct Members {
     hellos: PagedTable<PhoneId, LastHello>,
     restores: PagedTable<PhoneId, Restore>,
     counts: Sums<Count>,
+    passes: Passes,
 }
 
-stored!(Members: table, hellos, restores, counts);
+stored!(Members: table, hellos, restores, counts, passes);
 
 impl LastHello {
     pub fn new(hello: &Hello, token: TakeoverToken) -> Self {
@@ -104,7 +107,21 @@ impl Members {
         let has_no_index = counts.is_empty();
         table.index_next(indexer, has_no_index, |_, _| counts.set(Count::Members, 0, true))?;
         hellos.index_next(indexer, has_no_index, |_, hello| counts.set(hello.count(), 0, true))?;
-        Ok(Self { table, hellos, restores: PagedTable::open(state, Prefix::Restores)?, counts })
+        let restores = PagedTable::open(state, Prefix::Restores)?;
+        Ok(Self { table, hellos, restores, counts, passes: Passes::load(state)? })
+    }
+
+    pub fn passes(&self) -> &Passes {
+        &self.passes
+    }
+
+    pub fn passes_mut(&mut self) -> &mut Passes {
+        &mut self.passes
+    }
+
+    /// In order. It reads the disk.
+    pub fn after(&self, last: Option<PhoneId>) -> impl Iterator<Item = PhoneId> {
+        self.table.keys((last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
     }
 
     pub fn check(&self) -> Result<(), Broken> {

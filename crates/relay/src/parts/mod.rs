@@ -17,10 +17,12 @@ pub(crate) mod mail;
 pub(crate) mod members;
 pub(crate) mod notes;
 pub(crate) mod pace;
+pub(crate) mod passes;
 pub(crate) mod payments;
 pub(crate) mod peers;
 pub(crate) mod receipts;
 pub(crate) mod recent;
+pub(crate) mod registrar;
 pub(crate) mod releases;
 pub(crate) mod rollback;
 pub(crate) mod seeds;
@@ -62,6 +64,7 @@ use crate::parts::payments::Payments;
 use crate::parts::peers::Peers;
 use crate::parts::receipts::PhoneReceipts;
 use crate::parts::recent::Recent;
+use crate::parts::registrar::RegistrarLink;
 use crate::parts::releases::Releases;
 use crate::parts::rollback::Rollback;
 use crate::parts::seeds::Seeds;
@@ -121,6 +124,7 @@ pub(crate) struct Parts {
     pub servers: Servers,
     pub peers: Peers,
     pub towers: Towers,
+    pub registrar: RegistrarLink,
 
     // The relay itself.
     pub rollback: Rollback,
@@ -234,6 +238,7 @@ impl Parts {
             servers: Servers::default(),
             peers: Peers::new(settings.id, settings.directory.relays.len(), settings.margins()),
             towers: Towers::load(state, settings.directory.towers.len(), now_ms)?,
+            registrar: RegistrarLink::default(),
             rollback: Rollback::load(state)?,
             gauges: Gauges::load(state)?,
             paging: Paging::load(state)?,

@@ -2,6 +2,7 @@
 
 mod budget;
 mod invariants;
+mod limits;
 mod position;
 mod report;
 mod resolution;

@@ -48,6 +48,7 @@ impl Relay {
     /// `chance` must never have been given before, by any replica.
     pub fn take_over(&mut self, first_term: Option<u64>, chance: Secret) {
         self.parts.seeds = Seeds::new(chance);
+        self.review_census();
         if self.parts.settings.is_abandoned() {
             self.parts.halt_if_old().halt("its operator has abandoned it".into());
         }
@@ -75,6 +76,7 @@ impl Relay {
     /// For a later directory that changes nothing from which a part was made.
     pub(crate) fn replace_settings(&mut self, settings: Settings) {
         self.parts.settings = settings;
+        self.review_census();
     }
 
     pub(crate) fn into_sentry(mut self) -> Self {

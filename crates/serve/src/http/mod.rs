@@ -5,6 +5,7 @@ mod commands;
 mod extract;
 mod listener;
 mod numbers;
+mod pass;
 mod paying;
 mod purse;
 mod reading;
@@ -54,6 +55,7 @@ fn routes() -> (Router<Desk>, Value) {
         selling::routes(),
         paying::routes(),
         numbers::routes(),
+        pass::routes(),
         stall::routes(),
         purse::routes(),
         statement::routes(),

@@ -507,7 +507,7 @@ handler! {
     changes accepted, till;
     reads chain, channels, diary, directory, funds, incoming, last_height, link, outgoing,
         ownership, recovery, relays, silences, towers, unopened;
-    calls heights, takings;
+    calls heights, money, takings;
 }
 
 handler! {

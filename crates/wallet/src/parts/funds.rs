@@ -4,6 +4,7 @@ use tallyfern_wire::Amount;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::pass::Allowance;
 
 use crate::effects::Effects;
 use crate::io::Event;
@@ -26,6 +27,8 @@ pub(crate) struct FundsRecord {
     pub coins: Vec<OwnCoin>,
     /// Of splices, and of closes that are no longer kept.
     pub past_fees: Amount,
+    /// What its relay has last said of its pass.
+    pub allowance: Option<Allowance>,
 }
 
 impl Funds {
@@ -90,6 +93,12 @@ impl Funds {
     /// Whether the wallet opens another channel after a close.
     pub fn want_channel(&mut self, stays: bool) {
         self.edit().stays = stays;
+    }
+
+    pub fn keep_allowance(&mut self, allowance: Allowance) {
+        if self.allowance != Some(allowance) {
+            self.edit().allowance = Some(allowance);
+        }
     }
 
     pub fn add_fees(&mut self, fees: Amount) {

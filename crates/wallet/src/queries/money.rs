@@ -28,11 +28,11 @@ impl<'a> MoneyQuery<'a> {
             .map(|it| it.id)
     }
 
-    /// `None` until the phone has seen on chain that they are unspent.
+    /// Those that a channel can take. `None` until the phone has seen on chain that they are unspent.
     pub fn unspent_coins(&self) -> Option<Vec<OwnCoin>> {
         let seen = &self.chain.seen_coins()?.unspent;
         let coins = self.funds.coins.iter().filter(|own| seen.contains(&own.coin.outpoint));
-        Some(largest(&coins.copied().collect::<Vec<_>>()))
+        Some(self.within_limit(largest(&coins.copied().collect::<Vec<_>>())))
     }
 
     /// For a debt that its channel cannot pay, even a wallet that is leaving takes in all that covers its fee.
@@ -44,7 +44,7 @@ impl<'a> MoneyQuery<'a> {
     }
 
     pub fn has_coins_to_deposit(&self) -> bool {
-        self.takes_in(&largest(&self.funds.coins))
+        self.takes_in(&self.within_limit(largest(&self.funds.coins)))
     }
 
     pub fn deposit_coins(&self) -> Option<Vec<OwnCoin>> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tallyfern_wire::pass::Barrier;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::payment::ticket::TicketError;
 use tallyfern_wire::purse::TenderError;
@@ -55,6 +56,8 @@ pub enum AcceptError {
          Until both have synced the notes count as open, and they are over this wallet's cap"
     )]
     OtherKey,
+    #[error("these notes could not be collected: {0}")]
+    Barred(Barrier),
     #[error("these notes are from a purse that has spent notes twice")]
     KnownCheat,
     #[error("this payment was accepted {ago} ago, and counts only once")]

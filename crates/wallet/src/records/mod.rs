@@ -22,6 +22,7 @@ pub(crate) mod mark;
 pub(crate) mod note;
 pub(crate) mod orders;
 pub(crate) mod outgoing;
+pub(crate) mod pass;
 pub(crate) mod payment;
 pub(crate) mod phase;
 pub(crate) mod purchase;

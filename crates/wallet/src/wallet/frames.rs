@@ -119,6 +119,7 @@ impl Wallet {
             // An earlier relay has no say on the current channel.
             _ if self.parts.conversation().is_visiting() => {}
             ToPhone::Features(features) => self.parts.link.talk().waking.on_features(features),
+            ToPhone::Pass(allowance) => self.parts.funds.keep_allowance(allowance),
             ToPhone::WakeTokenStored => self.parts.leave_wake_token().on_wake_token_stored(),
             ToPhone::Promise(hash, it) => _ = self.parts.get_ticket().on_promise(hash, *it),
             ToPhone::Backing(backing) => self.parts.purse().on_backing(*backing),

@@ -6,6 +6,7 @@ mod directories;
 mod doubts;
 mod frames;
 mod orders;
+mod pass;
 mod progress;
 mod purse;
 mod questions;

@@ -77,7 +77,7 @@ impl Villain {
                 world,
                 from,
                 relay,
-                &ToPeer::Notice { face, notice: Box::new(notice), crowded: false, key: None },
+                &ToPeer::Notice { face, notice: Box::new(notice), crowded: false, key: None, is_note: false },
             );
         }
         Some(hash)

@@ -4,8 +4,8 @@ use tallyfern_channel::tx::{MAX_FUNDING_COINS, host_cost, splice_cost};
 use tallyfern_channel::{Basis, Draft, Stake, Violation, require};
 use tallyfern_wire::chain::DUST_LIMIT;
 use tallyfern_wire::channel::{ChannelKind, Contribution, MAX_RETURNED_COINS, Open, SPLICE_FEE};
-use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::pass::Barrier;
 use tallyfern_wire::phone::{HAS_CHANNEL, ToPhone};
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::upgrade::Dropped;
@@ -13,6 +13,7 @@ use tallyfern_wire::{Amount, ConnectionId, Tag};
 
 use crate::borrows::OpenChannelHandler;
 use crate::parts::channels::{Offered, Party, drop_offered};
+use crate::parts::registrar::ChannelRequest;
 use crate::parts::sessions::Splice;
 use crate::timing::OFFER_LIFETIME_MS;
 
@@ -24,9 +25,7 @@ const NO_FUNDS: &str = "the relay has no funds free just now";
 impl OpenChannelHandler<'_> {
     pub fn on_phone_request(
         &mut self,
-        connection: ConnectionId,
-        request: Open,
-        (uploader, index): (DhPublic, u32),
+        ChannelRequest { connection, request, keys: (uploader, index), barrier }: ChannelRequest,
     ) -> Result<(), Violation> {
         let session = &mut self.sessions[&connection];
         let (id, earlier, invited) =
@@ -52,8 +51,10 @@ impl OpenChannelHandler<'_> {
                 }
                 Err("too many attempts are unfinished".into())
             }
-            Some((old, fee)) => self.draft_splice(connection, kind, old, guest, fee),
-            None => self.draft_channel(connection, kind, guest, host_balance),
+            splice => self.check_pass(connection, barrier, replaces, guest.balance).and_then(|()| match splice {
+                Some((old, fee)) => self.draft_splice(connection, kind, old, guest, fee),
+                None => self.draft_channel(connection, kind, guest, host_balance),
+            }),
         };
         match drafted {
             Ok((draft, answer)) => {
@@ -76,6 +77,27 @@ impl OpenChannelHandler<'_> {
             }
         }
         Ok(())
+    }
+
+    /// `barrier` is the registrar's, and `balance` what the phone is to have in the channel.
+    fn check_pass(
+        &mut self,
+        connection: ConnectionId,
+        barrier: Option<Barrier>,
+        old: Option<Tag>,
+        balance: Amount,
+    ) -> Result<(), String> {
+        let phone = self.sessions[&connection].phone();
+        let is_stranger = self.settings.directory.pass_rules().is_some() && !self.members.has(&phone);
+        if is_stranger && let Some(barrier) = barrier {
+            return Err(barrier.to_string());
+        } else if is_stranger && self.limits().allowance(phone).is_none() {
+            return Err("the registrar of passes does not answer".into());
+        }
+        let Some(barrier) = self.limits().check_deposit(phone, old, balance) else { return Ok(()) };
+        let allowance = self.limits().exact_allowance(phone);
+        allowance.inspect(|&it| self.sessions[&connection].tell(&ToPhone::Pass(it)));
+        Err(barrier.to_string())
     }
 
     fn draft_channel(

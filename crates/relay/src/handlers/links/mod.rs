@@ -3,6 +3,7 @@
 mod admit_hello;
 mod end_session;
 mod greet_phone;
+mod keep_passes;
 mod link_peer;
 mod refuse_phone;
 mod time_waits;

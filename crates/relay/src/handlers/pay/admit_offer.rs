@@ -149,6 +149,7 @@ impl AdmitOfferHandler<'_> {
             (!is_note || self.has_room_for_note(payer), Rejection::TooManyHolds),
         ];
         checks.into_iter().try_for_each(|(passed, reason)| passed.then_some(()).ok_or(reason))?;
+        let counted_in = self.limits().check_offer(payer, &offer)?;
         if let Destination::Purse(terms) = offer.to {
             self.check_purse(payer, terms, face.amount)?;
         }
@@ -164,7 +165,7 @@ impl AdmitOfferHandler<'_> {
             expiry: face.expiry,
             offered_by: Side::Guest,
         };
-        self.payments.add(payment);
+        self.payments.add(payment.counting_in(counted_in));
         self.payments.set_room_lacking(&face.hash, room_lacking);
         self.keep_cover().promise(cover);
         Ok(Admitted::Hold(hold))

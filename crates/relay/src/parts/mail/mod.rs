@@ -7,6 +7,7 @@ mod quotas;
 mod record;
 mod refunded;
 mod stakes;
+mod totals;
 
 use std::ops::RangeBounds;
 
@@ -46,6 +47,7 @@ pub(crate) struct Mailboxes {
     refunded: RefundedLetters,
     leftovers: Leftovers,
     forecasts: Forecasts,
+    totals: totals::Totals,
     quotas: Quotas,
     /// The most that one more letter's stake could have when the cover was last read.
     intake: Amount,
@@ -77,6 +79,7 @@ impl Mailboxes {
                 refunded,
                 leftovers,
                 forecasts,
+                totals: totals::Totals::default(),
                 quotas,
                 intake,
             },
@@ -178,6 +181,7 @@ impl Mailboxes {
         self.enter(&mut mail, seed);
         self.index.set(&mail, true);
         self.forecasts.set((mail.origin, mail.payee), mail.letter.face, true);
+        self.totals.set(&mail, true);
         self.table.insert(mail.key(), mail);
     }
 
@@ -213,6 +217,7 @@ impl Mailboxes {
     pub fn reveal(&mut self, payee: PhoneId, preimage: Preimage) -> Option<&Mail> {
         let key = self.get((payee, preimage.hash())).filter(|it| it.preimage.is_none())?.key();
         let mail = self.table.edit(&key)?;
+        self.totals.set(mail, false);
         (mail.preimage, mail.payee_done) = (Some(preimage), false);
         mail.upstream.take_if(|it| *it == Upstream::Hold);
         self.index.set_stake(std::mem::take(&mut mail.stake), false);
@@ -285,6 +290,7 @@ impl Mailboxes {
         self.strike(mail.letter.face.hash);
         self.leftovers.add(mail.letter.face.hash, std::mem::take(&mut mail.uncleared));
         self.index.set(&mail, false);
+        mail.preimage.is_none().then(|| self.totals.set(&mail, false));
         self.forecasts.set((mail.origin, mail.payee), mail.letter.face, false);
         Some(mail)
     }

@@ -7,6 +7,7 @@ mod expiries;
 mod index;
 mod offered;
 mod record;
+mod spending;
 mod statements;
 mod totals;
 
@@ -29,6 +30,7 @@ use self::index::{Entry, PaymentIndex};
 pub(crate) use self::offered::{Destination, Inquiry, Offered};
 use self::record::NoteState;
 pub(crate) use self::record::{Payment, PaymentStatus};
+use self::spending::Spendings;
 pub(crate) use self::statements::Statements;
 use self::totals::{Summand, Totals};
 use crate::effects::Due;
@@ -48,12 +50,13 @@ pub(crate) struct Payments {
     doubts: Doubts,
     deliveries: Deliveries,
     statements: Statements,
+    spendings: Spendings,
     leftovers: Leftovers,
     /// A new leader has none, and its phones ask again.
     wanted_promises: BTreeSet<PaymentHash>,
 }
 
-stored!(Payments: table, index, addresses, doubts, deliveries, statements);
+stored!(Payments: table, index, addresses, doubts, deliveries, statements, spendings);
 
 impl Payments {
     pub fn load(
@@ -83,6 +86,7 @@ impl Payments {
             doubts,
             deliveries,
             statements: Statements::load(state)?,
+            spendings: Spendings::open(state)?,
             leftovers,
             wanted_promises,
         };
@@ -192,6 +196,10 @@ impl Payments {
         }
     }
 
+    pub fn spendings(&self) -> &Spendings {
+        &self.spendings
+    }
+
     pub fn statements(&self) -> &Statements {
         &self.statements
     }
@@ -237,6 +245,7 @@ impl Payments {
 
     /// The first step: its hold is about to be proposed.
     pub fn add(&mut self, payment: Payment) {
+        self.spendings.count(&payment);
         self.index.replace(None, Some(Entry::of(&payment)));
         self.totals.add(Summand::of(&payment));
         self.table.insert(payment.face.hash, payment);
@@ -343,6 +352,8 @@ impl Payments {
         let hash = outcome.ending.hash();
         if let Ending::Delivered(_) = outcome.ending {
             self.deliveries.add(hash);
+        } else if let Some(payment) = self.table.get(&hash) {
+            self.spendings.take_back(payment);
         }
         self.change(&hash, |it| {
             (it.status, it.notice) = (PaymentStatus::Ended(outcome), None);
@@ -444,6 +455,7 @@ impl Payments {
 
     fn remove(&mut self, hash: &PaymentHash) -> Option<Payment> {
         let payment = self.table.remove(hash)?;
+        self.spendings.take_back(&payment);
         self.wanted_promises.remove(hash);
         self.leftovers.add(*hash, payment.uncleared);
         self.index.replace(Some(Entry::of(&payment)), None);

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::channel::{Lock, Repayment, Side};
 use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::pass::Hour;
 use tallyfern_wire::payment::{Face, Notice};
 use tallyfern_wire::peer::Wish;
 use tallyfern_wire::phone::{Ending, Outcome};
@@ -59,6 +60,9 @@ pub(crate) struct Payment {
     /// What its payee lacks for it, if that is at this relay.
     #[serde(with = "upgrade::added_since_0_7")]
     pub(super) room_lacking: Amount,
+    /// The hour in which it counts towards its payer's limit for a day.
+    #[serde(with = "upgrade::added_since_0_8")]
+    pub(super) counted_in: Option<Hour>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -114,7 +118,12 @@ impl Payment {
             is_declined: false,
             promised_at: None,
             room_lacking: 0,
+            counted_in: None,
         }
+    }
+
+    pub fn counting_in(self, counted_in: Option<Hour>) -> Self {
+        Self { counted_in, ..self }
     }
 
     pub fn outcome(&self) -> Option<Outcome> {

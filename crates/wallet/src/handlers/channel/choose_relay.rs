@@ -1,6 +1,7 @@
 //! Which relay is asked for the next channel, and when the wallet gives up on it.
 
 use tallyfern_wire::RelayId;
+use tallyfern_wire::pass::Barrier;
 use tallyfern_wire::phone::HAS_CHANNEL;
 
 use crate::borrows::ChooseRelayHandler;
@@ -48,6 +49,9 @@ impl ChooseRelayHandler<'_> {
         let refusals = self.search.count_refusal();
         if refusals.is_multiple_of(SESSION_REFUSALS) {
             self.flush_link().redial();
+        }
+        if !is_splice && self.funds.opening.is_some() && Barrier::is_named_by(reason) {
+            return false;
         }
         let is_early = refusals < FIRST_REFUSALS;
         if is_splice || (is_early && self.funds.opening.is_some()) {

@@ -40,7 +40,7 @@ impl TakeOrderHandler<'_> {
         let (needed, spendable) =
             (amount.saturating_add(SPLICE_FEE), self.money().balance().spendable);
         self.check_wish(&to)?;
-        if amount == 0 || needed > spendable {
+        if amount == 0 || needed > spendable + self.money().freed_by(needed) {
             return Err(FundsError::Funds { needed, spendable });
         }
         self.funds.take_wish(Wish::Withdraw { amount, to });

@@ -109,13 +109,13 @@ impl KeepMailboxHandler<'_> {
         origin: RelayId,
         face: Face,
         notice: (&Notice, Option<Secret>),
-        crowded: bool,
+        marks: (bool, bool),
     ) {
         let taken = match self.mail.get((origin, face.hash)).map(|it| it.letter.face) {
             Some(known) => known == face,
             // Its payer's relay will refund it at its next block.
             None if self.chain.height() > self.settings.margins().cutoff(face.expiry) => true,
-            None => self.post(origin, face, notice, crowded).is_some(),
+            None => self.post(origin, face, notice, marks).is_some(),
         };
         let answer = if taken { ToPeer::NoticeTaken } else { ToPeer::NoticeRefused };
         self.peers.tell(origin, answer(face.hash));
@@ -126,7 +126,7 @@ impl KeepMailboxHandler<'_> {
         origin: RelayId,
         face: Face,
         (notice, key): (&Notice, Option<Secret>),
-        crowded: bool,
+        (crowded, is_note): (bool, bool),
     ) -> Option<()> {
         let latest = self.chain.height() + 2 * deadlines::MAX_EXPIRY_BLOCKS;
         ((1..=MAX_AMOUNT).contains(&face.amount) && face.expiry <= latest).then_some(())?;
@@ -137,6 +137,12 @@ impl KeepMailboxHandler<'_> {
         self.members.has(&payee).then_some(())?;
         self.may_have_mail(payee, origin, &face.hash).then_some(())?;
         self.could_fit(&payee, origin, face).then_some(())?;
+        // One that follows its payee was held for her already.
+        let is_judged = key.is_none() || is_note;
+        let barrier = is_judged.then(|| self.limits().check_letter(payee, face.amount, is_note));
+        if barrier.flatten().is_some() {
+            return None;
+        }
         let mail = Mail::new(payee, origin, letter, crowded);
         self.mail.has_room_for(&mail).then_some(())?;
         self.mail.post(mail, &self.settings.seed);

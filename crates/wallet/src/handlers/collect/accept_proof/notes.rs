@@ -34,6 +34,8 @@ impl AcceptProofHandler<'_> {
             let over_cap = AcceptError::OverCap { amount, unconfirmed, cap };
             return Err(if is_reserved { AcceptError::OtherKey } else { over_cap }.into());
         }
+        let awaited = unconfirmed.saturating_add(self.accepted.awaited(self.incoming, true));
+        self.money().check_sale(amount.saturating_add(awaited)).map_err(AcceptError::Barred)?;
         for note in &mut notes {
             note.is_confirmed = is_confirmed;
             _ = self.accepted.add(note.clone(), now);

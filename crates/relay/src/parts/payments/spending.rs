@@ -1,0 +1,40 @@
+//! What each payer with a pass has paid at this relay within the last day.
+
+use tallyfern_replica::StateView;
+use tallyfern_wire::PhoneId;
+use tallyfern_wire::pass::Spending;
+
+use super::Payment;
+use crate::store::{LoadError, PagedTable, Prefix, stored};
+
+pub(crate) struct Spendings {
+    table: PagedTable<PhoneId, Spending>,
+}
+
+stored!(Spendings: table);
+
+impl Spendings {
+    pub fn open(state: &StateView) -> Result<Self, LoadError> {
+        Ok(Self { table: PagedTable::open(state, Prefix::Spendings)? })
+    }
+
+    pub fn of(&self, payer: &PhoneId) -> Option<&Spending> {
+        self.table.get(payer)
+    }
+
+    pub(super) fn count(&mut self, payment: &Payment) {
+        let Some(hour) = payment.counted_in else { return };
+        let mut spent = self.of(&payment.payer).cloned().unwrap_or_default();
+        spent.add(hour, payment.face.amount);
+        self.table.insert(payment.payer, spent);
+    }
+
+    /// For one that is about to end undelivered, or to go with no outcome.
+    pub(super) fn take_back(&mut self, payment: &Payment) {
+        if let Some(hour) = payment.counted_in.filter(|_| payment.outcome().is_none())
+            && let Some(spent) = self.table.edit(&payment.payer)
+        {
+            spent.take_back(hour, payment.face.amount);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! What a wallet's pass allows: a payment, a letter, a deposit and a channel.
+
+use tallyfern_channel::State;
+use tallyfern_wire::pass::{Allowance, Barrier, Hour, Usage};
+use tallyfern_wire::phone::Rejection;
+use tallyfern_wire::{Amount, PhoneId, Tag};
+
+use crate::borrows::LimitsQuery;
+use crate::parts::passes::PassRecord;
+use crate::parts::payments::{Destination, Offered, Payment};
+
+/// A trader takes notes with no coverage, up to her limit, while letters fill that limit too.
+const NOTES_FACTOR: Amount = 2;
+
+impl LimitsQuery<'_> {
+    /// Gives the hour that the payment counts in, if it does.
+    pub fn check_offer(&self, payer: PhoneId, offer: &Offered) -> Result<Option<Hour>, Rejection> {
+        let directory = &self.settings.directory;
+        let Some((record, tier)) = self.members.passes().limiting(&payer, directory) else {
+            return Ok(None);
+        };
+        let amount = offer.face.amount;
+        // One sale can take a whole purse.
+        let as_one = match offer.to {
+            Destination::Purse(terms) => self.payments.notes_in(payer, terms.purse).sum(),
+            Destination::Payee(..) => 0,
+        };
+        let checks = [
+            (!record.entry.pass.is_suspended, Rejection::Suspended),
+            (amount.saturating_add(as_one) <= tier.payment, Rejection::PaymentLimit),
+            (amount.saturating_add(self.spent(payer, record)) <= tier.day, Rejection::DayLimit),
+            (record.is_complete(directory), Rejection::LimitsUnknown),
+        ];
+        checks.into_iter().try_for_each(|(passed, reason)| passed.then_some(()).ok_or(reason))?;
+        Ok(Some(Hour::of(self.chain.height())))
+    }
+
+    pub fn check_letter(&self, payee: PhoneId, amount: Amount, is_note: bool) -> Option<Barrier> {
+        let (record, tier) = self.members.passes().limiting(&payee, &self.settings.directory)?;
+        if record.entry.pass.is_suspended && !(is_note && record.takes_notes(self.chain.height())) {
+            return Some(Barrier::Suspended);
+        }
+        let limit = tier.balance.saturating_mul(if is_note { NOTES_FACTOR } else { 1 });
+        let coming = self.besides(payee, record).saturating_add(amount);
+        // It has a second channel, at its home, whose balance this relay does not know.
+        let is_away = !record.entry.is_home && self.channels.current(&payee).is_some();
+        let fits = limit.checked_sub(coming).is_some_and(|most| self.has_at_most(payee, most));
+        (!fits || (is_away && !is_note)).then_some(Barrier::Balance)
+    }
+
+    /// For a channel in which the phone is to have `balance`, and that may be a splice of `old`.
+    pub fn check_deposit(
+        &self,
+        phone: PhoneId,
+        old: Option<Tag>,
+        balance: Amount,
+    ) -> Option<Barrier> {
+        let (record, tier) = self.members.passes().limiting(&phone, &self.settings.directory)?;
+        let state = old.and_then(|it| self.channels.get(&it)).map(|it| it.channel.state());
+        if balance <= state.map_or(0, |it| it.balances.guest) {
+            return None;
+        } else if record.entry.pass.is_suspended {
+            return Some(Barrier::Suspended);
+        }
+        let held = state.map_or(0, |it| self.undelivered(it));
+        let all = self.besides(phone, record).saturating_add(balance).saturating_add(held);
+        let is_away = !record.entry.is_home && old.is_some();
+        (all > tier.balance || is_away).then_some(Barrier::Balance)
+    }
+
+    /// Its letters are left out, as they are in its channel a moment later.
+    pub fn allowance(&self, phone: PhoneId) -> Option<Allowance> {
+        let (record, _) = self.members.passes().limiting(&phone, &self.settings.directory)?;
+        let (pass, besides) = (record.entry.pass, record.entry.elsewhere.balance);
+        Some(Allowance { pass, spent: self.spent(phone, record), besides })
+    }
+
+    /// With its letters, for a phone whose deposit is refused.
+    pub fn exact_allowance(&self, phone: PhoneId) -> Option<Allowance> {
+        let it = self.allowance(phone)?;
+        Some(Allowance { besides: it.besides.saturating_add(self.mail.unrevealed_for(phone)), ..it })
+    }
+
+    /// At this relay. With no channel, its letters follow it, and count at the next.
+    pub fn usage(&self, phone: PhoneId) -> Usage {
+        let in_channel = self.in_channel(phone, |state| self.undelivered(state));
+        Usage {
+            spent: self.payments.spendings().of(&phone).cloned().unwrap_or_default(),
+            balance: in_channel.map_or(0, |it| it.saturating_add(self.mail.unrevealed_for(phone))),
+        }
+    }
+
+    fn spent(&self, phone: PhoneId, record: &PassRecord) -> Amount {
+        let now = Hour::of(self.chain.height());
+        let here = self.payments.spendings().of(&phone).map_or(0, |it| it.of_last_day(now));
+        here.saturating_add(record.entry.elsewhere.spent.of_last_day(now))
+    }
+
+    fn besides(&self, phone: PhoneId, record: &PassRecord) -> Amount {
+        self.mail.unrevealed_for(phone).saturating_add(record.entry.elsewhere.balance)
+    }
+
+    /// Only near the limit are its holds looked up.
+    fn has_at_most(&self, phone: PhoneId, most: Amount) -> bool {
+        let all_holds = |state: &State| state.locks.iter().map(|it| it.amount).sum();
+        self.in_channel(phone, all_holds).is_none_or(|it| it <= most)
+            || self.in_channel(phone, |state| self.undelivered(state)) <= Some(most)
+    }
+
+    /// Those holds may come back to their payer.
+    fn undelivered(&self, state: &State) -> Amount {
+        let holds = state.locks.iter();
+        let holds = holds.filter(|it| self.payments.get(&it.hash).and_then(Payment::preimage).is_none());
+        holds.map(|it| it.amount).sum()
+    }
+
+    /// In its channel, or in a funding that may yet take that one's place.
+    fn in_channel(&self, phone: PhoneId, holds: impl Fn(&State) -> Amount) -> Option<Amount> {
+        let attempts = self.channels.attempts_of(phone);
+        let attempts = attempts.filter(|(_, it)| it.can_confirm(self.chain.height()));
+        let worth = |tag| {
+            let channel = &self.channels.get(&tag)?.channel;
+            let states = channel.live_states().map(|live| &live.state);
+            let claimed = states
+                .filter(|state| !state.claims.is_empty() && self.mail.is_revealed(tag, state))
+                .map(|state| state.claims.iter().map(|it| it.amount).sum::<Amount>());
+            let state = channel.state();
+            Some(state.balances.guest + holds(state) + claimed.max().unwrap_or(0))
+        };
+        let tags = self.channels.current(&phone).into_iter().chain(attempts.map(|(tag, _)| tag));
+        tags.filter_map(worth).max()
+    }
+}
