@@ -34,6 +34,12 @@ impl Wallet {
         self.phone.order(|phone| phone.set_wake_token(token))
     }
 
+    /// Sixteen digits for the user to read out. They show the operator's support this wallet's channel,
+    /// held payments and latest rejections, for 6 to 12 hours. It needs no coverage.
+    fn support_code(&self) -> Result<String, WalletError> {
+        Ok(wallet::phone::support_code(&self.reader()?.wallet()?))
+    }
+
     /// Why a restored wallet may be unable to tell whether an order is new, in words for its user.
     fn doubts(&self) -> Result<Vec<String>, WalletError> {
         Ok(self.reader()?.wallet()?.doubts().iter().map(|it| it.to_string()).collect())

@@ -15,9 +15,10 @@ use tallyfern_net::names;
 use tallyfern_wire::Reference;
 use tallyfern_wire::config::read_toml;
 use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::support::SupportCode;
 
 use crate::server::{CHECK_DIRECTORY, NODE_TIMEOUT};
-use crate::{Books, Status, Trace};
+use crate::{Books, CodeAnswer, Status, Trace};
 
 const TIMEOUT: Duration = NODE_TIMEOUT.saturating_add(Duration::from_secs(1));
 const MAX_ANSWER_BYTES: usize = 4 << 20;
@@ -50,6 +51,10 @@ impl Endpoint {
 
     pub async fn trace(&self, reference: Reference) -> Result<Trace> {
         self.get(&format!("/payments/{reference}")).await
+    }
+
+    pub(crate) async fn customer(&self, code: SupportCode) -> Result<CodeAnswer> {
+        self.get(&format!("/customers/{code}")).await
     }
 
     /// `None` while the replica is still adding them up.

@@ -6,6 +6,7 @@
 mod books;
 mod breaches;
 mod client;
+mod customer;
 mod diagnosis;
 mod feed;
 mod gateway;
@@ -32,6 +33,10 @@ mod waits;
 pub use books::{Books, DAY_SECONDS, Day, Flows, Holdings, Money};
 pub use breaches::{Breach, BreachLog, BreachOutcome, Breaches};
 pub use client::{Access, Endpoint};
+pub use customer::{
+    Case, CaseFinding, ChannelStage, CodeAnswer, Customer, CustomersChannel, Explanation, Listed,
+    ListedPayment, Section, Setback, SetbackCause,
+};
 pub use diagnosis::{Diagnosis, Fault, Finding, Paid, Service};
 pub use feed::DirectoryFeed;
 pub use gateway::{Push, PushGateway, PushReason};

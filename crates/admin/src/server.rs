@@ -15,12 +15,13 @@ use subtle::ConstantTimeEq;
 use tallyfern_wire::Reference;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::features::Features;
+use tallyfern_wire::support::SupportCode;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::http::{self, Answer, Handler, Request, answer, text};
-use crate::{Access, Books, DirectoryFeed, Disk, Role, Status, Trace, metrics};
+use crate::{Access, Books, CodeAnswer, DirectoryFeed, Disk, Role, Status, Trace, metrics};
 
 pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(4);
 pub(crate) const WRONG_TOKEN: &str = "the token is missing or wrong";
@@ -71,6 +72,10 @@ pub trait Source: Send + Sync + 'static {
     /// Only relays know of payments.
     fn trace(&self, _: Reference) -> impl Future<Output = Result<Trace>> + Send {
         async { Ok(Trace::default()) }
+    }
+
+    fn customer(&self, _: SupportCode) -> impl Future<Output = Result<CodeAnswer>> + Send {
+        async { Ok(CodeAnswer::Unknown) }
     }
 
     /// `None` while they are still being added up.
@@ -203,6 +208,12 @@ impl<S: Source> Desk<S> {
                 Err(error) => Ok(text(StatusCode::BAD_REQUEST, &error.to_string())),
             };
         }
+        if let Some(code) = path.strip_prefix("/customers/") {
+            return match code.parse() {
+                Ok(code) => json(&self.source.customer(code).await?),
+                Err(error) => Ok(text(StatusCode::BAD_REQUEST, &error.to_string())),
+            };
+        }
         Ok(match path {
             "/status" => json(&self.status().await?)?,
             "/books" => json(&self.source.books().await?)?,
@@ -217,7 +228,7 @@ impl<S: Source> Desk<S> {
             },
             _ => text(
                 StatusCode::NOT_FOUND,
-                "try /status, /health, /metrics, /books or /payments/REFERENCE",
+                "try /status, /health, /metrics, /books, /payments/REFERENCE or /customers/CODE",
             ),
         })
     }

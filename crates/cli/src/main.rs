@@ -65,6 +65,8 @@ enum Command {
     Books(operator::books::Options),
     /// Say where a payment is, from the reference that a wallet shows.
     Payment(operator::payment::Options),
+    /// Say where a customer's money is, from the code that she reads out.
+    Support(operator::support::Options),
     /// Serve a live web page of a running cluster, to this machine only.
     Dashboard(operator::dashboard::Options),
     /// Run the simulated chain.
@@ -106,6 +108,7 @@ impl Command {
             Self::Generate(_)
             | Self::Status(_)
             | Self::Payment(_)
+            | Self::Support(_)
             | Self::Books(_)
             | Self::Run { .. }
             | Self::Scenario(_)
@@ -128,6 +131,7 @@ impl Command {
             Self::Status(options) => operator::status::run(&options),
             Self::Books(options) => operator::books::run(&options),
             Self::Payment(options) => operator::payment::run(&options),
+            Self::Support(options) => operator::support::run(&options),
             Self::Dashboard(options) => operator::dashboard::run(options),
             Self::Chain(options) => node::chain(&options),
             Self::Relay(options) => node::relay(&options),

@@ -19,6 +19,7 @@ use subtle::ConstantTimeEq;
 use tallyfern_admin::Network;
 use tallyfern_admin::http::{self, Answer, Request, StatusCode};
 use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::support::SupportCode;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -35,7 +36,7 @@ const HEADERS: [(&str, &str); 4] = [
     (
         "content-security-policy",
         "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'unsafe-inline'; \
-         img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
+         img-src data:; base-uri 'none'; form-action 'self'; frame-ancestors 'none'",
     ),
     ("referrer-policy", "no-referrer"),
     ("cache-control", "no-store"),
@@ -54,7 +55,7 @@ impl Dashboard {
     /// nodes can come and go.
     pub async fn start(
         port: u16,
-        network: impl Fn() -> Result<Network> + Send + 'static,
+        network: impl Fn() -> Result<Network> + Send + Sync + 'static,
     ) -> Result<Self> {
         let listener = (TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await)
             .with_context(|| format!("the dashboard cannot listen on port {port}"))?;
@@ -63,17 +64,20 @@ impl Dashboard {
         let link = format!("http://{}{folder}/", listener.local_addr()?);
         let (publish, page) = watch::channel(None);
         let mut tasks = JoinSet::new();
-        tasks.spawn(keep_current(network, publish));
-        tasks.spawn(http::serve(listener, Arc::new(Site { folder, page })));
+        let network: Arc<Networks> = Arc::new(network);
+        tasks.spawn(keep_current(network.clone(), publish));
+        tasks.spawn(http::serve(listener, Arc::new(Site { folder, page, network })));
         Ok(Self { link, _tasks: tasks })
     }
 }
+
+type Networks = dyn Fn() -> Result<Network> + Send + Sync;
 
 /// With the time at which the nodes were asked.
 type Page = Option<(Instant, String)>;
 
 /// Readers get the last page that was made, so the nodes do the same work for any number of them.
-async fn keep_current(network: impl Fn() -> Result<Network>, publish: watch::Sender<Page>) {
+async fn keep_current(network: Arc<Networks>, publish: watch::Sender<Page>) {
     let (mut trend, mut rounds) = (Trend::default(), interval(ROUND));
     let mut cheats = Cheats::default();
     rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -100,9 +104,20 @@ struct Site {
     /// A slash and the key.
     folder: String,
     page: watch::Receiver<Page>,
+    network: Arc<Networks>,
 }
 
 impl Site {
+    async fn support_page(&self, query: &str) -> String {
+        let typed = form_urlencoded::parse(query.as_bytes()).find(|(name, _)| name == "code");
+        let Some((_, typed)) = typed else { return view::support("", None) };
+        let explain = async {
+            let code = typed.parse::<SupportCode>()?;
+            anyhow::Ok((self.network)()?.find_customer(code).await.explain())
+        };
+        view::support(&typed, Some(explain.await.map_err(|error| format!("{error:#}"))))
+    }
+
     fn fresh_page(&self) -> String {
         match &*self.page.borrow() {
             Some((asked, page)) if asked.elapsed() < STALE_AFTER => page.clone(),
@@ -129,8 +144,12 @@ impl http::Handler for Site {
                 answer
             }
             (true, "/") => found("text/html; charset=utf-8", &self.fresh_page()),
+            (true, "/support") => {
+                let page = self.support_page(request.uri().query().unwrap_or_default()).await;
+                found("text/html; charset=utf-8", &page)
+            }
             (true, "/live.js") => found("text/javascript", include_str!("live.js")),
-            (true, _) => http::text(StatusCode::NOT_FOUND, "the dashboard is one page"),
+            (true, _) => http::text(StatusCode::NOT_FOUND, "the dashboard has no such page"),
         };
         for (name, value) in HEADERS {
             answer.headers_mut().insert(name, value.try_into().expect("it is plain text"));

@@ -124,7 +124,8 @@ impl Folder {
 
     /// One that is no later changes nothing.
     pub(crate) fn keep_directory(&self, signed: &SignedDirectory) -> anyhow::Result<()> {
-        let (known, later) = (self.directory()?, signed.verified(None).map_err(anyhow::Error::msg)?);
+        let (known, later) =
+            (self.directory()?, signed.verified(None).map_err(anyhow::Error::msg)?);
         if !later.is_later_than(&known) {
             return Ok(());
         }

@@ -36,11 +36,19 @@ impl Liaison {
     }
 
     /// Gives the frame that answers it, if any. If it fails, close the connection.
-    pub fn on_frame(&mut self, connection: ConnectionId, bytes: &[u8]) -> anyhow::Result<Option<Vec<u8>>> {
+    pub fn on_frame(
+        &mut self,
+        connection: ConnectionId,
+        bytes: &[u8],
+    ) -> anyhow::Result<Option<Vec<u8>>> {
         self.answer(connection, bytes).inspect_err(|_| self.on_closed(connection))
     }
 
-    fn answer(&mut self, connection: ConnectionId, bytes: &[u8]) -> anyhow::Result<Option<Vec<u8>>> {
+    fn answer(
+        &mut self,
+        connection: ConnectionId,
+        bytes: &[u8],
+    ) -> anyhow::Result<Option<Vec<u8>>> {
         let link = self.links.get_mut(&connection).context("a frame on an earlier link")?;
         if bytes.is_empty() {
             return Ok(Some(Vec::new()));
@@ -62,7 +70,8 @@ impl Liaison {
     /// The frames that are due. Call it after frames, and often, as another process can change a pass.
     pub fn take_news(&mut self) -> Result<Vec<(ConnectionId, Vec<u8>)>, BookError> {
         let idle = self.links.iter().filter(|(_, link)| link.told.is_empty());
-        let news = idle.map(|(&connection, link)| Ok((connection, self.book.news_for(link.relay)?)));
+        let news =
+            idle.map(|(&connection, link)| Ok((connection, self.book.news_for(link.relay)?)));
         let mut news = news.collect::<Result<BTreeMap<_, _>, BookError>>()?;
         let frame = |(&connection, link): (_, &mut Link)| {
             let news = news.remove(&connection).filter(|it| !it.is_empty())?;

@@ -88,13 +88,21 @@ impl Book {
     }
 }
 
-pub(crate) fn read(book: &rusqlite::Connection, holder: &PhoneId) -> rusqlite::Result<Option<Pass>> {
-    let mut query = book.prepare_cached("SELECT tier, is_suspended FROM passes WHERE holder = ?")?;
+pub(crate) fn read(
+    book: &rusqlite::Connection,
+    holder: &PhoneId,
+) -> rusqlite::Result<Option<Pass>> {
+    let mut query =
+        book.prepare_cached("SELECT tier, is_suspended FROM passes WHERE holder = ?")?;
     let pass = |row: &rusqlite::Row| Ok(Pass { tier: row.get(0)?, is_suspended: row.get(1)? });
     query.query_row([holder.0], pass).optional()
 }
 
-pub(crate) fn write(book: &rusqlite::Connection, holder: &PhoneId, pass: Pass) -> rusqlite::Result<()> {
+pub(crate) fn write(
+    book: &rusqlite::Connection,
+    holder: &PhoneId,
+    pass: Pass,
+) -> rusqlite::Result<()> {
     let row = params![holder.0, pass.tier, pass.is_suspended];
     book.prepare_cached("REPLACE INTO passes VALUES (?, ?, ?)")?.execute(row).map(drop)
 }

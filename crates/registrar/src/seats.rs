@@ -4,8 +4,8 @@
 //! used, and the new one waits for that. So no move starts a day afresh.
 
 use rusqlite::{Connection, TransactionBehavior, params};
-use tallyfern_wire::pass::{Barrier, MAX_PASS_ENTRIES, Pass, PassEntry, Usage};
 use tallyfern_wire::crypto::DhPublic;
+use tallyfern_wire::pass::{Barrier, MAX_PASS_ENTRIES, Pass, PassEntry, Usage};
 use tallyfern_wire::{PhoneId, RelayId, codec};
 
 use crate::book::invalid;
@@ -95,7 +95,8 @@ impl Book {
         let book = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         for ((holder, version), usage) in taken {
             let done = "UPDATE seats SET is_due = 0 WHERE (holder, relay, version) = (?, ?, ?)";
-            let is_latest = book.prepare_cached(done)?.execute(params![holder.0, relay.0, version])? > 0;
+            let is_latest =
+                book.prepare_cached(done)?.execute(params![holder.0, relay.0, version])? > 0;
             let Some(usage) = usage.filter(|_| is_latest) else { continue };
             let left = "UPDATE seats SET stage = ?3, usage = ?4
                 WHERE (holder, relay) = (?1, ?2) AND stage != ?5 AND (stage, usage) != (?3, ?4)";

@@ -105,6 +105,7 @@ mod store;
 mod timing;
 mod upgrade;
 
+pub use admin::owner_of_code;
 pub use config::{Config, Settings};
 pub use driver::{idle_pongs, run};
 pub use gate::{Cleared, Gate, Proposal};

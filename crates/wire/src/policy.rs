@@ -20,7 +20,11 @@ pub struct Policy {
 
 impl Default for Policy {
     fn default() -> Self {
-        Self { longest_collect: 7 * DEFAULT_EXPIRY_BLOCKS, registrar: None, passes: PassRules::default() }
+        Self {
+            longest_collect: 7 * DEFAULT_EXPIRY_BLOCKS,
+            registrar: None,
+            passes: PassRules::default(),
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use tallyfern_lab::cluster::Cluster;
 use tallyfern_net::Reservations;
 use tallyfern_registrar::{Folder, NewEntry, dialling_of};
 use tallyfern_wallet::phone::LOOKUP_WAIT;
+use tallyfern_wire::directory::SignedDirectory;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::policy::Policy;
 
@@ -19,8 +20,9 @@ const NAME: &str = "Bob Otieno";
 /// Before any node has started.
 pub fn appoint(cluster: &mut Cluster) -> anyhow::Result<Folder> {
     let address = Reservations::default().any_on(tallyfern_net::own_loopback())?.to_string();
-    let (dir, authority) = (cluster.folder().0.clone(), cluster.directory().authority);
-    let folder = Folder::create(&dir.join("registrar"), authority, &address, dialling_of("KE")?)?;
+    let dir = cluster.folder().0.clone();
+    let directory = SignedDirectory::read(&dir.join("directory.toml"))?;
+    let folder = Folder::create(&dir.join("registrar"), &directory, &address, dialling_of("KE")?)?;
     cluster.mark_applied()?;
     Roster::open(&dir)?
         .set_policy(&Policy { registrar: Some(folder.entry()?), ..Policy::default() })?;

@@ -7,6 +7,7 @@ pub mod payment;
 pub mod policy;
 pub mod registrar;
 pub mod status;
+pub mod support;
 mod tiers;
 pub mod winding;
 

@@ -73,9 +73,11 @@ pub fn in_words(directory: &Directory) -> String {
         (true, None) => "A channel needs a pass, and no new wallet gets one without a registrar.",
     };
     let row = |it: &Tier| {
-        let limits = [it.payment, it.day, it.balance].map(|it| shown(it, directory.currency.as_ref()));
+        let limits =
+            [it.payment, it.day, it.balance].map(|it| shown(it, directory.currency.as_ref()));
         Vec::from_iter([harmless(&it.name).to_string()].into_iter().chain(limits))
     };
-    let rows = [headings("tier|payment|day|balance")].into_iter().chain(passes.tiers().iter().map(row));
+    let rows =
+        [headings("tier|payment|day|balance")].into_iter().chain(passes.tiers().iter().map(row));
     if passes.tiers().is_empty() { state.into() } else { format!("{state}\n{}", table(rows)) }
 }

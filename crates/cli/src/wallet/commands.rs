@@ -188,6 +188,9 @@ pub enum Command {
     /// Show the wallet's id, and the limits that the operator has set for it.
     #[command(after_help = "Example:\n  tallyfern wallet pass --json")]
     Pass,
+    /// Show 16 digits that let the operator's support see this wallet's channel and payments for some hours.
+    #[command(after_help = "Example:\n  tallyfern wallet support-code")]
+    SupportCode,
     /// Show the balance as of the last sync.
     #[command(after_help = "Example:
   tallyfern wallet balance --json")]

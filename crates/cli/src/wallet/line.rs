@@ -186,6 +186,9 @@ pub enum Line {
     EqualOrder(EqualOrder),
     Balance(Holdings),
     Pass(super::pass::PassLine),
+    SupportCode {
+        code: String,
+    },
     Payment(Row),
     Transfer(Row),
     #[serde(untagged)]

@@ -37,7 +37,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, anyhow, ensure};
 use tallyfern_serve::Door;
-use tallyfern_wallet::phone::{Error, Phone, Problem, Store};
+use tallyfern_wallet::phone::{Error, Phone, Problem, Store, support_code};
 use tallyfern_wire::number::Number;
 use tallyfern_wire::request::PaymentRequest;
 use tracing::level_filters::LevelFilter;
@@ -166,6 +166,11 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
         }
         Command::Contact(ContactCommand::List) => numbers::list(&store()?, printer),
         Command::Pass => pass::show(&store()?.wallet()?, printer),
+        Command::SupportCode => {
+            let code = support_code(&open_store()?.wallet_on(&*keys::keystore()?)?);
+            printer.line(&Line::SupportCode { code });
+            Ok(())
+        }
         Command::Accepted => stall::list_accepted(&store()?, printer),
         // The picture is written here, as a daemon has another folder.
         Command::Ticket(ticket) => {

@@ -108,6 +108,7 @@ impl Line {
             Self::Sale(line) => line.write(currency, f),
             Self::Naming(line) => line.fmt(f),
             Self::Number(line) => line.fmt(f),
+            Self::SupportCode { code } => f.write_str(code),
             Self::Pass(line) => f.write_str(&line.in_words(money)),
             Self::Upkeep(upkeep) => upkeep.fmt(f),
             Self::Custody(line) => line.fmt(f),

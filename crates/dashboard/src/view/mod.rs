@@ -3,6 +3,7 @@
 mod breaches;
 mod payments;
 mod relays;
+mod support;
 mod towers;
 
 use std::cmp::Reverse;
@@ -12,6 +13,7 @@ use tallyfern_admin::{Diagnosis, Finding, LeaderStatus, Overview, Paid, RelayVie
 use tallyfern_page::{Tone, banner, count, document, grouped, table};
 use tallyfern_wire::currency::{Currency, shown};
 
+pub use self::support::support;
 use crate::cheats::Cheats;
 use crate::trend::Trend;
 
@@ -28,7 +30,7 @@ pub fn page(overview: &Overview, trend: &Trend, cheats: &Cheats) -> String {
         format!("Block {height} · {waiting} waiting · fee rate {}", chain.fee_rate)
     });
     let content = html! {
-        (banner("network", tone, &verdict, chain))
+        (banner("network", tone, &verdict, html! { (chain) " · " a href="support" { "Support" } }))
         (service(&overview.diagnosis))
         (problems(&overview.diagnosis, tone))
         .tiles {
@@ -110,10 +112,15 @@ fn finding(Finding { problems, effect, action, is_urgent, .. }: &Finding) -> Mar
         (first_few(problems, if *is_urgent { LISTED_IF_URGENT } else { LISTED }))
         div {
             p { (effect) }
-            p { strong { "To do: " } @for (at, part) in action.split('`').enumerate() {
-                @if at % 2 == 1 { code { (part) } } @else { (part) }
-            } }
+            p { strong { "To do: " } (with_code(action)) }
         }
+    } }
+}
+
+/// What stands between backticks is a command.
+fn with_code(text: &str) -> Markup {
+    html! { @for (at, part) in text.split('`').enumerate() {
+        @if at % 2 == 1 { code { (part) } } @else { (part) }
     } }
 }
 

@@ -125,7 +125,7 @@ impl Nodes {
         self.dashboard_with(|| ())
     }
 
-    pub fn dashboard_with(&self, before_round: impl Fn() + Send + 'static) -> Dashboard {
+    pub fn dashboard_with(&self, before_round: impl Fn() + Send + Sync + 'static) -> Dashboard {
         let network = self.network.clone();
         let ask = move || {
             tokio::task::block_in_place(&before_round);

@@ -2,20 +2,24 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::{Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use tallyfern_admin::{
-    self as admin, Books, DirectoryFeed, LeaderStatus, RelayStatus, Role, Source, Trace,
+    self as admin, Books, CodeAnswer, Customer, DirectoryFeed, LeaderStatus, RelayStatus, Role,
+    Source, Trace,
 };
 use tallyfern_chain::ChainClient;
 use tallyfern_replica::{Observer, Replica};
 use tallyfern_wire::directory::{Directory, RelayStatus as Listing};
 use tallyfern_wire::features::Features;
-use tallyfern_wire::{Height, Reference};
+use tallyfern_wire::support::SupportCode;
+use tallyfern_wire::{Height, PhoneId, Reference};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 
 use super::auditor::Auditor;
+use super::codes::{Guesses, owner_of_code};
 use crate::config::{Config, Settings};
 use crate::parts::archive::Archive;
 use crate::relay::Relay;
@@ -29,11 +33,13 @@ const QUEUED_QUESTIONS: usize = 16;
 pub(crate) enum Question {
     Status(oneshot::Sender<LeaderStatus>),
     Trace(Reference, oneshot::Sender<Trace>),
+    Customer(PhoneId, oneshot::Sender<Box<Customer>>),
 }
 
 /// What must not be told before it is committed.
 enum News {
     Trace(Trace, oneshot::Sender<Trace>),
+    Customer(Box<Customer>, oneshot::Sender<Box<Customer>>),
     Status(Box<LeaderStatus>, oneshot::Sender<LeaderStatus>),
     Halt(String),
 }
@@ -72,6 +78,7 @@ impl Desk {
             questions: asked,
             summons_blocks_left: summons_blocks_left.subscribe(),
             auditor: Auditor::default(),
+            guesses: Mutex::default(),
             receipt_files: Arc::new(ReceiptFiles::new(&config.data_dir).into()),
         };
         let _server = admin::serve(config.admin, &config.data_dir, clerk).await?;
@@ -116,6 +123,11 @@ impl Desk {
             Question::Trace(reference, asker) => {
                 self.hold(proposal, News::Trace(relay.trace(reference), asker));
             }
+            Question::Customer(phone, asker) => {
+                if let Some(customer) = relay.customer(phone) {
+                    self.hold(proposal, News::Customer(customer.into(), asker));
+                }
+            }
         }
     }
 
@@ -142,6 +154,7 @@ impl Desk {
         while let Some((_, news)) = self.held.pop_front_if(|(held, _)| *held <= proposal) {
             match news {
                 News::Trace(trace, asker) => _ = asker.send(trace),
+                News::Customer(customer, asker) => _ = asker.send(customer),
                 News::Status(status, asker) => _ = asker.send(*status),
                 News::Halt(proof) => {
                     tracing::error!(proof, "the relay's disks are old, so it serves nobody");
@@ -166,6 +179,8 @@ struct Clerk {
     is_cut_off_from_chain: watch::Receiver<bool>,
     mates_unreached: watch::Receiver<Vec<usize>>,
     auditor: Auditor,
+    /// It is held while a code is tried, so guesses cannot overtake their count.
+    guesses: Mutex<Guesses>,
     /// One search at a time, as each reads them whole.
     receipt_files: Arc<Mutex<ReceiptFiles>>,
 }
@@ -237,6 +252,23 @@ impl Source for Clerk {
 
     async fn books(&self) -> Result<Option<Books>> {
         self.auditor.books(&self.observer, &self.settings.under(self.feed.latest())).await
+    }
+
+    async fn customer(&self, code: SupportCode) -> Result<CodeAnswer> {
+        let mut guesses = self.guesses.lock().await;
+        if guesses.are_too_many(Instant::now()) {
+            return Ok(CodeAnswer::TooManyGuesses);
+        }
+        let (settings, state) = (self.settings.under(self.feed.latest()), self.observer.applied());
+        let unix_seconds = UNIX_EPOCH.elapsed()?.as_secs();
+        let owner = spawn_blocking(move || owner_of_code(code, &settings, &state, unix_seconds));
+        let Some(phone) = owner.await?? else {
+            guesses.count(Instant::now());
+            return Ok(CodeAnswer::Unknown);
+        };
+        drop(guesses);
+        let customer = self.ask(|asker| Question::Customer(phone, asker)).await;
+        Ok(customer.map_or(CodeAnswer::NotServing, CodeAnswer::Found))
     }
 
     async fn trace(&self, reference: Reference) -> Result<Trace> {

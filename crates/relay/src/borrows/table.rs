@@ -282,8 +282,8 @@ handler! {
 
 handler! {
     open_channel: OpenChannelHandler;
-    changes members, seeds, sessions, utxos;
-    lends channels, closes, gauges, liquidity, loans, mail, pace, payments, peers, receipts, towers;
+    changes gauges, members, seeds, sessions, utxos;
+    lends channels, closes, liquidity, loans, mail, pace, payments, peers, receipts, towers;
     reads chain, forwardings, notes, recent, releases, rollback;
     calls budget, claim_letters, close_channel, enrol_channel, follow_funding, limits, room, stake_coins;
 }
@@ -346,7 +346,7 @@ query! {
     report: ReportQuery;
     reads chain, channels, gauges, liquidity, loans, mail, members, pace, payments, peers, recent,
         rollback, sessions, sunset, towers, utxos;
-    calls budget, position;
+    calls budget, limits, position;
 }
 
 handler! {

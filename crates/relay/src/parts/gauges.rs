@@ -1,6 +1,7 @@
 //! Running totals, so that a report never has to walk the tables.
 
 mod rejections;
+mod setbacks;
 mod stopwatches;
 mod uploads;
 
@@ -17,6 +18,7 @@ use tallyfern_wire::phone::{self, Outcome};
 use tallyfern_wire::{Amount, ConnectionId, Height, PaymentHash, PhoneId, Tag};
 
 use self::rejections::Rejections;
+use self::setbacks::Setbacks;
 pub(crate) use self::stopwatches::{Goal, Stage, Stopwatches};
 use crate::io::Receipt;
 use crate::parts::channels::Channels;
@@ -39,6 +41,7 @@ pub(crate) struct Gauges {
     arrivals: BTreeMap<ConnectionId, (PaymentHash, u64)>,
     last_greeting_ms: Option<u64>,
     rejections: Rejections,
+    setbacks: Setbacks,
     all_time: Table<(), Endings>,
     pub(super) breaches: BreachLog,
     pub(super) own_breaches: BreachLog,
@@ -50,7 +53,7 @@ pub(crate) struct Gauges {
     first_own_breach: Table<(), Height>,
 }
 
-stored!(Gauges: all_time, first_own_breach);
+stored!(Gauges: all_time, first_own_breach, setbacks);
 
 pub(crate) struct LeftUnpaid {
     /// One of the payments.
@@ -81,6 +84,7 @@ impl Gauges {
             arrivals: BTreeMap::new(),
             last_greeting_ms: None,
             rejections: Rejections::default(),
+            setbacks: Setbacks::open(state)?,
             all_time: Table::load(state, Prefix::Endings)?,
             breaches: BreachLog::default(),
             own_breaches: BreachLog::default(),
@@ -96,6 +100,14 @@ impl Gauges {
 
     pub fn stopwatches_mut(&mut self) -> &mut Stopwatches {
         &mut self.stopwatches
+    }
+
+    pub fn setbacks(&self) -> &Setbacks {
+        &self.setbacks
+    }
+
+    pub fn setbacks_mut(&mut self) -> &mut Setbacks {
+        &mut self.setbacks
     }
 
     pub fn on_saved(&mut self) {

@@ -1,7 +1,7 @@
 //! Every phone that has ever had a channel here, with its last hello and its latest restore.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 use tallyfern_admin::Tally;
@@ -11,7 +11,7 @@ use tallyfern_wire::backup::{BackupEnd, Bookmark, Generation};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::features::Features;
 use tallyfern_wire::phone::Hello;
-use tallyfern_wire::{PhoneId, Tag, upgrade};
+use tallyfern_wire::{PhoneId, Tag, codec, upgrade};
 
 use crate::invariants::{Broken, holds};
 use crate::parts::passes::Passes;
@@ -117,6 +117,17 @@ impl Members {
 
     pub fn passes_mut(&mut self) -> &mut Passes {
         &mut self.passes
+    }
+
+    /// The first `most` that `state` has.
+    pub fn stored_among(
+        state: &StateView,
+        phones: RangeInclusive<PhoneId>,
+        most: usize,
+    ) -> Result<Vec<PhoneId>, LoadError> {
+        let key = |phone| codec::encode_versioned(Prefix::Members as u8, phone);
+        let rows = state.range(&key(phones.start()), &[key(phones.end()), vec![0]].concat());
+        rows.take(most).map(|row| Ok(codec::decode(&row?.0[1..])?)).collect()
     }
 
     /// In order. It reads the disk.

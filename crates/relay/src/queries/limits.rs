@@ -78,7 +78,10 @@ impl LimitsQuery<'_> {
     /// With its letters, for a phone whose deposit is refused.
     pub fn exact_allowance(&self, phone: PhoneId) -> Option<Allowance> {
         let it = self.allowance(phone)?;
-        Some(Allowance { besides: it.besides.saturating_add(self.mail.unrevealed_for(phone)), ..it })
+        Some(Allowance {
+            besides: it.besides.saturating_add(self.mail.unrevealed_for(phone)),
+            ..it
+        })
     }
 
     /// At this relay. With no channel, its letters follow it, and count at the next.
@@ -110,7 +113,8 @@ impl LimitsQuery<'_> {
     /// Those holds may come back to their payer.
     fn undelivered(&self, state: &State) -> Amount {
         let holds = state.locks.iter();
-        let holds = holds.filter(|it| self.payments.get(&it.hash).and_then(Payment::preimage).is_none());
+        let holds =
+            holds.filter(|it| self.payments.get(&it.hash).and_then(Payment::preimage).is_none());
         holds.map(|it| it.amount).sum()
     }
 

@@ -1,6 +1,7 @@
 //! Answers that need several parts. A query changes nothing. `borrows` lists what each reads.
 
 mod budget;
+mod customer;
 mod invariants;
 mod limits;
 mod position;

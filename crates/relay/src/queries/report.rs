@@ -163,7 +163,7 @@ fn one_phone(payments: usize) -> Waiting {
     Waiting { phones: 1, payments: payments as u64 }
 }
 
-fn outgoing_stage(payment: &Payment) -> Outgoing {
+pub(super) fn outgoing_stage(payment: &Payment) -> Outgoing {
     match payment.outcome() {
         Some(outcome) => Outgoing::Ended(ended(payment.face, payment.fee, outcome)),
         None if payment.is_proposed() => Outgoing::Offered,
@@ -173,7 +173,7 @@ fn outgoing_stage(payment: &Payment) -> Outgoing {
     }
 }
 
-fn incoming_stage(mail: &Mail) -> Incoming {
+pub(super) fn incoming_stage(mail: &Mail) -> Incoming {
     match mail.verdict {
         Some(Verdict::Delivered) => Incoming::Delivered,
         Some(Verdict::Refunded(_)) => Incoming::Refunded,

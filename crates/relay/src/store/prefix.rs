@@ -19,6 +19,7 @@ pub enum Prefix {
     Passes = b'P',
     Census = b'A',
     Spendings = b'F',
+    Setbacks = b'I',
     RefundedLetters = b'B',
     GroupsKeptBy = b'C',
     GroupLosses = b'^',

@@ -12,6 +12,7 @@ mod reading;
 mod selling;
 mod stall;
 mod statement;
+mod support;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -56,6 +57,7 @@ fn routes() -> (Router<Desk>, Value) {
         paying::routes(),
         numbers::routes(),
         pass::routes(),
+        support::routes(),
         stall::routes(),
         purse::routes(),
         statement::routes(),

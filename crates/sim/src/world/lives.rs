@@ -9,6 +9,7 @@ use tallyfern_wallet::{FundsError, HandoverError, Mark, Wallet};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::diary::{DiaryKey, DiaryName};
 use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::policy::Policy;
 use tallyfern_wire::{Amount, codec};
 
 use super::World;
@@ -241,6 +242,12 @@ impl World {
             let now_ms = self.now_ms();
             self.env.history.retired_ms.entry(relay).or_insert(now_ms);
         }
+        self.publish_directory();
+    }
+
+    /// Likewise.
+    pub fn set_policy(&mut self, policy: &Policy) {
+        Arc::make_mut(&mut self.env.directory).later = policy.into();
         self.publish_directory();
     }
 

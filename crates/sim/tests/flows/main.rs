@@ -34,6 +34,7 @@ mod operators;
 mod orders;
 mod outages;
 mod overloads;
+mod passes;
 mod payments;
 mod races;
 mod rare_endings;

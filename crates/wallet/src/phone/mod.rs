@@ -27,6 +27,7 @@ mod standstill;
 mod statement;
 mod store;
 mod summary;
+mod support;
 #[cfg(test)]
 pub(crate) mod tests;
 mod words;
@@ -71,6 +72,7 @@ pub use summary::{DECLINED, PaymentStatus, PaymentSummary};
 
 pub use crate::records::balance::Holdings;
 pub use crate::records::transfer::{Transfer, TransferStatus};
+pub use support::support_code;
 pub use words::{Words, WordsError};
 
 use self::clock::Clock;

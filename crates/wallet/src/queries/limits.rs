@@ -14,7 +14,8 @@ impl MoneyQuery<'_> {
         let own = self.channels.usable_home().map_or(0, |home| {
             let state = home.channel.state();
             let claims = state.claims.iter().map(|it| it.amount);
-            state.balances.guest + state.locks.iter().map(|it| it.amount).chain(claims).sum::<Amount>()
+            state.balances.guest
+                + state.locks.iter().map(|it| it.amount).chain(claims).sum::<Amount>()
         });
         let room = i128::from(tier.balance) - i128::from(own) - i128::from(allowance.besides);
         Some(if allowance.pass.is_suspended { 0 } else { room })

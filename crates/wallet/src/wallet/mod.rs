@@ -13,6 +13,7 @@ mod questions;
 mod stall;
 mod status;
 mod storing;
+mod support;
 
 use tallyfern_wire::PaymentHash;
 

@@ -77,7 +77,13 @@ impl Villain {
                 world,
                 from,
                 relay,
-                &ToPeer::Notice { face, notice: Box::new(notice), crowded: false, key: None, is_note: false },
+                &ToPeer::Notice {
+                    face,
+                    notice: Box::new(notice),
+                    crowded: false,
+                    key: None,
+                    is_note: false,
+                },
             );
         }
         Some(hash)

@@ -9,6 +9,7 @@ mod names;
 mod notes;
 mod numbers;
 mod orders;
+mod passes;
 mod repeats;
 mod rig;
 mod second_thoughts;

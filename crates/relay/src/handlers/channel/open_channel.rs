@@ -1,5 +1,6 @@
 //! The messages that open or splice a phone's channel.
 
+use tallyfern_admin::{Setback, SetbackCause};
 use tallyfern_channel::tx::{MAX_FUNDING_COINS, host_cost, splice_cost};
 use tallyfern_channel::{Basis, Draft, Stake, Violation, require};
 use tallyfern_wire::chain::DUST_LIMIT;
@@ -51,10 +52,14 @@ impl OpenChannelHandler<'_> {
                 }
                 Err("too many attempts are unfinished".into())
             }
-            splice => self.check_pass(connection, barrier, replaces, guest.balance).and_then(|()| match splice {
-                Some((old, fee)) => self.draft_splice(connection, kind, old, guest, fee),
-                None => self.draft_channel(connection, kind, guest, host_balance),
-            }),
+            splice => {
+                self.check_pass(connection, barrier, replaces, guest.balance).and_then(|()| {
+                    match splice {
+                        Some((old, fee)) => self.draft_splice(connection, kind, old, guest, fee),
+                        None => self.draft_channel(connection, kind, guest, host_balance),
+                    }
+                })
+            }
         };
         match drafted {
             Ok((draft, answer)) => {
@@ -88,13 +93,19 @@ impl OpenChannelHandler<'_> {
         balance: Amount,
     ) -> Result<(), String> {
         let phone = self.sessions[&connection].phone();
-        let is_stranger = self.settings.directory.pass_rules().is_some() && !self.members.has(&phone);
+        let is_stranger =
+            self.settings.directory.pass_rules().is_some() && !self.members.has(&phone);
         if is_stranger && let Some(barrier) = barrier {
             return Err(barrier.to_string());
         } else if is_stranger && self.limits().allowance(phone).is_none() {
             return Err("the registrar of passes does not answer".into());
         }
         let Some(barrier) = self.limits().check_deposit(phone, old, balance) else { return Ok(()) };
+        if self.members.has(&phone) {
+            let (height, cause) = (self.chain.height(), SetbackCause::DepositBarred(barrier));
+            let setback = Setback { height, amount: balance, reference: None, cause };
+            self.gauges.setbacks_mut().note(phone, setback);
+        }
         let allowance = self.limits().exact_allowance(phone);
         allowance.inspect(|&it| self.sessions[&connection].tell(&ToPhone::Pass(it)));
         Err(barrier.to_string())

@@ -16,7 +16,10 @@ impl KeepPassesHandler<'_> {
     }
 
     pub fn on_frame(&mut self, connection: ConnectionId, bytes: &[u8]) -> Result<(), Violation> {
-        let key = self.registrar.key_of(connection).filter(|it| self.settings.directory.is_registrars_key(it));
+        let key = self
+            .registrar
+            .key_of(connection)
+            .filter(|it| self.settings.directory.is_registrars_key(it));
         let key = key.ok_or(Violation("the registrar's key has been revoked"))?;
         require(self.rollback.is_serving(), "the relay's disks may be old")?;
         require(self.registrar.current() <= Some(connection), "a frame on an earlier link")?;
@@ -31,7 +34,8 @@ impl KeepPassesHandler<'_> {
         match codec::decode(bytes).or(Err(Violation("a frame cannot be read")))? {
             FromRegistrar::Answers(answers) => {
                 require(answers.len() <= 2 * MAX_PASS_ENTRIES, "too many answers")?;
-                let asked = self.registrar.on_answered().ok_or(Violation("an answer out of turn"))?;
+                let asked =
+                    self.registrar.on_answered().ok_or(Violation("an answer out of turn"))?;
                 answers.into_iter().for_each(|(phone, answer)| self.take_answer(phone, answer));
                 asked.census.inspect(|&last| self.members.passes_mut().on_census_page(key, last));
             }
@@ -73,7 +77,10 @@ impl KeepPassesHandler<'_> {
 
     fn is_complete(&self, phone: &PhoneId) -> bool {
         let directory = &self.settings.directory;
-        self.members.passes().limiting(phone, directory).is_some_and(|it| it.0.is_complete(directory))
+        self.members
+            .passes()
+            .limiting(phone, directory)
+            .is_some_and(|it| it.0.is_complete(directory))
     }
 
     fn tell(&mut self, phone: PhoneId) {

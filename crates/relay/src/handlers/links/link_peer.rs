@@ -28,7 +28,13 @@ impl LinkPeerHandler<'_> {
             let message = match errand {
                 Errand::Notice { crowded } => payment().and_then(|it| {
                     let (notice, key) = (it.notice.clone()?, self.payments.addresses().key(&hash));
-                    Some(ToPeer::Notice { face: it.face, notice, crowded, key, is_note: it.is_note() })
+                    Some(ToPeer::Notice {
+                        face: it.face,
+                        notice,
+                        crowded,
+                        key,
+                        is_note: it.is_note(),
+                    })
                 }),
                 Errand::Verdict => payment()
                     .and_then(|it| it.refund_token.as_deref())

@@ -2,6 +2,7 @@
 
 mod drafts;
 
+use tallyfern_admin::SetbackCause;
 use tallyfern_channel::holds::{SMALL_HOLD, every_split_is_paid};
 use tallyfern_channel::{Completed, Violation};
 use tallyfern_wire::channel::{Changes, ClaimEnd, Step};
@@ -187,6 +188,8 @@ impl UpdateChannelHandler<'_> {
         self.sessions[&connection].tell(&ToPhone::Rejected(face.hash, reason));
         self.gauges.stopwatches_mut().on_rejected(connection, face.hash);
         self.gauges.rejections_mut().count(reason);
+        let (phone, cause) = (self.sessions[&connection].phone(), SetbackCause::Rejected(reason));
+        self.gauges.setbacks_mut().note_payment(phone, face, cause, self.chain.height());
         if reason == Rejection::RelayFunds {
             // A refusal for its own lack has just been noted as a shortage.
             let is_own = self.liquidity.is_short(self.chain.height());

@@ -4,6 +4,7 @@ mod declines;
 
 use std::collections::BTreeSet;
 
+use tallyfern_admin::SetbackCause;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::payment::{Face, Notice};
@@ -140,7 +141,8 @@ impl KeepMailboxHandler<'_> {
         // One that follows its payee was held for her already.
         let is_judged = key.is_none() || is_note;
         let barrier = is_judged.then(|| self.limits().check_letter(payee, face.amount, is_note));
-        if barrier.flatten().is_some() {
+        if let Some(cause) = barrier.flatten().map(SetbackCause::Barred) {
+            self.gauges.setbacks_mut().note_payment(payee, face, cause, self.chain.height());
             return None;
         }
         let mail = Mail::new(payee, origin, letter, crowded);
@@ -347,6 +349,10 @@ impl KeepMailboxHandler<'_> {
             return;
         };
         let face = mail.letter.face;
+        if mail.is_waiting() && !was_rival {
+            let (cause, height) = (SetbackCause::Uncollected, self.chain.height());
+            self.gauges.setbacks_mut().note_payment(mail.payee, face, cause, height);
+        }
         self.receipts.tidy_receipts(&face.hash, self.mail, &self.payments);
         self.effects.unwatch(mail.past_cutoff(self.settings.margins()));
         if !was_rival {

@@ -3,6 +3,7 @@
 mod following;
 mod promises;
 
+use tallyfern_admin::SetbackCause;
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::deadlines::is_final;
 use tallyfern_wire::directory::RelayStatus::Abandoned;
@@ -122,7 +123,11 @@ impl DecidePaymentHandler<'_> {
             }
             // R30: its payer may have caused the refusal, and its payee will have it sent again.
             PaymentStatus::Held if payment.is_note() => self.payments.on_notice_taken(&hash),
-            PaymentStatus::Held => self.end_payment(Ending::Refunded(hash)),
+            PaymentStatus::Held => {
+                let (cause, height) = (SetbackCause::TurnedBack, self.chain.height());
+                self.gauges.setbacks_mut().note_payment(payment.payer, payment.face, cause, height);
+                self.end_payment(Ending::Refunded(hash))
+            }
             _ => {}
         }
     }
