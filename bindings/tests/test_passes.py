@@ -34,6 +34,6 @@ def test_an_app_shows_its_id_gets_a_pass_and_reads_a_code_to_support(tmp_path: P
         own = wallet.own_pass()
         assert (own.tier, own.payment_limit, own.is_suspended) == ("basic", 300, False)
 
-        wallet.pay(1, wallet.request(), 301)
+        wallet.pay(1, wallet.request(None, "").invoice, 301)
         sync_until(wallet, lambda: wallet.balance().sending == 0)
         assert "limit for one payment" in run("support", wallet.support_code())

@@ -14,7 +14,7 @@ use crate::store::LoadError;
 
 /// Over a hundred times what the largest relay has. Only keys that were made to start alike reach it.
 const MAX_CANDIDATES: usize = 8192;
-/// At that rate, guessing one customer's code takes years.
+/// At that rate, guessing a chosen customer's code takes years.
 const MAX_GUESSES: usize = 10;
 const GUESS_WINDOW: Duration = Duration::from_secs(60);
 
