@@ -110,6 +110,10 @@ impl RegistrarLink {
         None
     }
 
+    pub fn holds_request_of(&self, phone: &PhoneId) -> bool {
+        self.requests.contains_key(phone)
+    }
+
     /// Its request waits no longer.
     pub fn on_decided(&mut self, phone: PhoneId, barrier: Option<Barrier>) {
         if let Some(request) = self.release(&phone) {

@@ -3,13 +3,17 @@
 mod rig;
 mod support;
 
-use tallyfern_sim::{Death, Disk, Party, Shape, World};
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
 use tallyfern_wallet::phone::Status;
 use tallyfern_wallet::{AcceptError, Event, Opening};
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::frame::messages;
 use tallyfern_wire::pass::Barrier;
-use tallyfern_wire::phone::Rejection;
+use tallyfern_wire::phone::{Rejection, ToPhone};
 use tallyfern_wire::{Amount, RelayId};
 
 use self::rig::{DAY, MOST, Operator, PAYMENT};
@@ -58,6 +62,21 @@ fn in_channel(world: &World, phone: usize) -> Amount {
     world.wallet(phone).balance().channel
 }
 
+/// As `World::finish`, where just the payments of these amounts were refunded before their cutoffs.
+fn finish_with_refunds(world: &mut World, amounts: &[Amount]) {
+    world.drain();
+    let findings = Vec::from_iter(world.check().iter().map(ToString::to_string));
+    let is_expected = |(it, amount): (&String, _)| {
+        it.starts_with("[deadline]")
+            && it.contains(&format!("amount: {amount},"))
+            && it.contains("Refunded")
+    };
+    assert!(
+        findings.len() == amounts.len() && findings.iter().zip(amounts).all(is_expected),
+        "{findings:#?}"
+    );
+}
+
 /// She has paid 20,000 of her 25,000.
 fn assert_rest_of_day(world: &mut World, from: usize, to: usize) {
     let rest = DAY - 2 * PAYMENT;
@@ -71,23 +90,30 @@ fn spend_most_of_day(world: &mut World, from: usize, to: usize) {
 }
 
 #[test]
-fn a_channel_needs_a_pass_and_opens_in_the_same_time_with_one() {
-    let opening_ms =
-        |has_passes: bool| {
-            let mut world = World::without_channels(Shape { phones: 2, ..Shape::default() });
-            let mut operator = Operator::new(&world);
-            operator.require_passes(&mut world, has_passes);
-            operator.give(&mut world, 0, "basic");
-            world.run_to_height(20);
-            let woke_ms = world.now_ms();
-            world.open(0);
-            assert!(world.run_until(5000, |it| {
-                it.env.relay_stores[0].channels().any(|it| it.peer().is_none())
-            }));
-            (world.now_ms() - woke_ms, world, operator)
-        };
-    let (with_ms, mut world, operator) = opening_ms(true);
-    assert!(with_ms < opening_ms(false).0 + world.env.shape.phone_rtt_ms / 2, "{with_ms}");
+fn a_channel_needs_a_pass_and_its_phone_sends_nothing_more_for_that() {
+    let open = |has_passes: bool| {
+        let mut world = World::without_channels(Shape { phones: 2, ..Shape::default() });
+        let mut operator = Operator::new(&world);
+        operator.require_passes(&mut world, has_passes);
+        operator.give(&mut world, 0, "basic");
+        world.run_to_height(20);
+        let sent = Rc::new(Cell::new(0));
+        let count = sent.clone();
+        world.tap(move |frame, _| {
+            count.set(
+                count.get()
+                    + usize::from(frame.from == Party::Phone(0) && frame.to.relay().is_some()),
+            );
+            Action::Pass
+        });
+        world.open(0);
+        let is_signed =
+            |it: &World| it.env.relay_stores[0].channels().any(|it| it.peer().is_none());
+        assert!(world.run_until(5000, is_signed));
+        (sent.get(), world, operator)
+    };
+    let (frames, mut world, operator) = open(true);
+    assert_eq!(frames, open(false).0);
 
     world.open(1);
     world.run_for(2000);
@@ -116,8 +142,7 @@ fn strangers_get_no_channel_and_leave_nothing_at_a_relay_or_a_tower() {
         operator.give(&mut world, STRANGERS, "basic");
         let sizes = |world: &World| {
             let state = world.replica_state(world.leader(0).unwrap());
-            let statuses = world.env.tower_statuses.values();
-            (state.scan(&[]).count(), statuses.map(|it| it.stored_bytes).sum::<u64>())
+            (state.scan(&[]).count(), world.tower_store(0).contents().len())
         };
         world.run_for(20_000);
         let (before, txs) = (sizes(&world), world.env.relay_stores[0].channels().count());
@@ -133,8 +158,11 @@ fn strangers_get_no_channel_and_leave_nothing_at_a_relay_or_a_tower() {
         (channels, after.0 - before.0, after.1 - before.1)
     };
     assert_eq!(traces(true), (0, 0, 0));
-    let (channels, rows, bytes) = traces(false);
-    assert!(channels == STRANGERS && rows > STRANGERS && bytes > 0, "{channels}, {rows}, {bytes}");
+    let (channels, rows, records) = traces(false);
+    assert!(
+        channels == STRANGERS && rows > STRANGERS && records > 0,
+        "{channels}, {rows}, {records}"
+    );
 }
 
 #[test]
@@ -243,6 +271,7 @@ fn limits_survive_a_move_and_what_is_held_follows_a_suspended_payee() {
     reopen(&mut world, 3);
     assert_eq!((world.wallet(3).relay(), shown!(world, 3, Received)), (RelayId(0), 1));
     assert_eq!(offer(&mut world, 3, 0, 1), Err(Rejection::Suspended));
+    operator.suspend(&mut world, 3, false);
     world.finish();
 }
 
@@ -271,19 +300,44 @@ fn a_second_channel_at_another_relay_doubles_no_limit() {
     operator.give(&mut world, 1, "firm");
     spend_most_of_day(&mut world, 0, 1);
     let twin = start_fresh_copy(&mut world, 0, RelayId(1));
-    let key = world.env.shape.seed_of(Party::Phone(0)).coin_key().public();
-    let coins = world.env.chain.ledger.faucet(&[(key, BALANCE)]).unwrap();
-    world.run_for(6000);
-    let opening = Opening { coins, balance: BALANCE, room: 0 };
-    world.with_wallet(twin, |wallet| wallet.open(opening)).unwrap();
-    world.wake(twin);
+    open_with_new_coin(&mut world, twin);
     world.run_for(3000);
-    assert_eq!(refusal(&world, twin), Some(&*Barrier::Balance.to_string()));
+    assert_eq!(refusal(&world, 0), Some(&*Barrier::Balance.to_string()));
     assert_eq!(world.wallet(twin).pass().unwrap().spent, 2 * PAYMENT);
     world.sleep(twin);
 
     assert_eq!(offer(&mut world, 0, 1, 1), Err(Rejection::LimitsUnknown));
     assert_rest_of_day(&mut world, 0, 1);
+}
+
+#[test]
+fn two_channels_that_are_asked_for_at_once_double_no_balance() {
+    let mut world = World::without_channels(Shape { phones: 1, ..Shape::default() });
+    let operator = Operator::requiring_passes(&mut world);
+    operator.give(&mut world, 0, "basic");
+    let twin = start_fresh_copy(&mut world, 0, RelayId(1));
+    // The first has its relay's answer, and signs only once the second has one too.
+    world.tap(|frame, _| {
+        let said: Vec<ToPhone> = messages(&frame.bytes).unwrap_or_default();
+        let is_answer =
+            frame.to == Party::Phone(0) && said.iter().any(|it| matches!(it, ToPhone::Ticket(_)));
+        if is_answer { Action::Delay(700) } else { Action::Pass }
+    });
+    world.open(0);
+    open_with_new_coin(&mut world, twin);
+    world.run_for(30_000);
+    let channels = world.env.relay_stores.iter().flat_map(|it| it.channels());
+    let own = channels.filter(|it| it.peer().is_none());
+    assert_eq!(own.map(|it| it.channel.state().balances.guest).sum::<Amount>(), BALANCE);
+}
+
+fn open_with_new_coin(world: &mut World, twin: usize) {
+    let key = world.env.shape.seed_of(Party::Phone(twin)).coin_key().public();
+    let coins = world.env.chain.ledger.faucet(&[(key, BALANCE)]).unwrap();
+    world.run_for(300);
+    let opening = Opening { coins, balance: BALANCE, room: 0 };
+    world.with_wallet(twin, |wallet| wallet.open(opening)).unwrap();
+    world.wake(twin);
 }
 
 /// As a modified app could: the same words, and no restore.
@@ -318,7 +372,8 @@ fn a_payment_that_would_pass_its_payees_balance_limit_is_refunded_at_once() {
     assert_eq!(offer(&mut world, 0, 1, PAYMENT), Ok(()));
     sync(&mut world, 1);
     assert_eq!(shown!(world, 1, Received), 21);
-    world.finish();
+    operator.give(&mut world, 1, "firm");
+    finish_with_refunds(&mut world, &[1, 1, 1]);
 }
 
 #[test]
@@ -368,7 +423,7 @@ fn a_suspended_wallet_collects_what_is_held_withdraws_and_leaves_and_does_nothin
     let out: Amount = world.ledger().coins(&world.bank_key(1)).iter().map(|it| it.amount).sum();
     assert!(out > BALANCE, "{out}");
     assert_eq!(closers(&world), []);
-    world.finish();
+    finish_with_refunds(&mut world, &[7]);
 }
 
 #[test]
@@ -388,6 +443,7 @@ fn a_purse_is_one_payment_and_a_trader_keeps_notes_that_she_took_before_she_knew
     assert_eq!(in_channel(&world, 1), BALANCE + 2550);
     let code = world.pay_from_purse(0, 1, 100).unwrap();
     assert_eq!(world.accept_notes(1, &code).err(), Some(AcceptError::Barred(Barrier::Suspended)));
+    operator.suspend(&mut world, 1, false);
     world.finish();
 }
 

@@ -78,7 +78,10 @@ fn a_new_wallet_needs_a_pass_and_its_limits_outlast_a_restore_and_a_move() {
     let pay = |amount| pay(amount).replace("-w dan", "-w dan2");
     market.fails(&pay("52"), 1, "limit for a day");
     market.ok("relays drain 1");
-    market.sync_until("dan2", |it| it["relay"] == 0 && it["spendable"].as_u64() > Some(5200));
+    market.sync_until("dan2", |it| {
+        let is_at_relay_0 = market.ok("wallet support-code -w dan2").starts_with("00");
+        is_at_relay_0 && it["spendable"].as_u64() > Some(5300)
+    });
     market.fails(&pay("53"), 1, "limit for a day");
     market.ok(&pay("51"));
 }

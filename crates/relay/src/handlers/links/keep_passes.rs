@@ -62,13 +62,16 @@ impl KeepPassesHandler<'_> {
                 return self.registrar.on_decided(phone, Some(barrier));
             }
         };
-        let is_away = !entry.is_home && self.channels.current(&phone).is_some();
+        // A channel that it signed from now on would be missing from what the relay has said it has.
+        let is_opening = self.registrar.holds_request_of(&phone)
+            || self.sessions.of(&phone).is_some_and(|it| it.offer_lapses_at_ms().is_some());
+        let is_away = !entry.is_home && (is_opening || self.channels.current(&phone).is_some());
         self.members.passes_mut().keep(phone, entry);
         if self.is_complete(&phone) {
             self.registrar.on_decided(phone, None);
         }
         match self.sessions.connection_of(&phone) {
-            // Its next hello makes this relay its home again.
+            // Its next hello or request makes this relay its home again.
             Some(connection) if is_away => self.end_session().hang_up(connection),
             Some(connection) if self.sessions[&connection].is_greeted() => self.tell(phone),
             _ => {}
