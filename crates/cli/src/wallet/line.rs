@@ -185,10 +185,6 @@ pub enum Line {
     },
     EqualOrder(EqualOrder),
     Balance(Holdings),
-    Pass(super::pass::PassLine),
-    SupportCode {
-        code: String,
-    },
     Payment(Row),
     Transfer(Row),
     #[serde(untagged)]
@@ -201,6 +197,8 @@ pub enum Line {
     Naming(Naming),
     #[serde(untagged)]
     Number(super::numbers::NumberLine),
+    #[serde(untagged)]
+    Customer(super::customer::CustomerLine),
     #[serde(untagged)]
     Sale(SaleLine),
     #[serde(untagged)]

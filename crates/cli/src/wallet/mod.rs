@@ -6,6 +6,7 @@ mod chain;
 mod collecting;
 mod commands;
 mod custody;
+mod customer;
 mod equal;
 mod handover;
 mod held;
@@ -20,7 +21,6 @@ mod offline;
 mod online;
 mod options;
 mod orders;
-mod pass;
 mod pay;
 mod printer;
 mod purse;
@@ -37,7 +37,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, anyhow, ensure};
 use tallyfern_serve::Door;
-use tallyfern_wallet::phone::{Error, Phone, Problem, Store, support_code};
+use tallyfern_wallet::phone::{Error, Phone, Problem, Store};
 use tallyfern_wire::number::Number;
 use tallyfern_wire::request::PaymentRequest;
 use tracing::level_filters::LevelFilter;
@@ -165,11 +165,9 @@ async fn carry_out(command: &Command, common: &Common, printer: &Printer) -> any
             Ok(store()?.wallet().map(|it| purse::show_till(&it, printer))?)
         }
         Command::Contact(ContactCommand::List) => numbers::list(&store()?, printer),
-        Command::Pass => pass::show(&store()?.wallet()?, printer),
+        Command::Pass => customer::show_pass(&store()?.wallet()?, printer),
         Command::SupportCode => {
-            let code = support_code(&open_store()?.wallet_on(&*keys::keystore()?)?);
-            printer.line(&Line::SupportCode { code });
-            Ok(())
+            customer::show_support_code(&open_store()?.wallet_on(&*keys::keystore()?)?, printer)
         }
         Command::Accepted => stall::list_accepted(&store()?, printer),
         // The picture is written here, as a daemon has another folder.
