@@ -8,10 +8,20 @@ use tallyfern_wire::directory::Directory;
 use tallyfern_wire::pass::{PassEntry, Tier};
 use tallyfern_wire::{Height, PhoneId};
 
-use crate::store::{LoadError, PagedTable, Prefix, Table, stored};
+use crate::store::{LoadError, PagedTable, Prefix, Readings, Table, stored};
 
 /// A suspended trader has this long to hand in the notes that she took before she knew.
 const NOTES_GRACE_BLOCKS: Height = DEFAULT_EXPIRY_BLOCKS;
+
+/// How a payee's pass bears on a letter.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum LetterKind {
+    New,
+    /// It was held for its payee at her last relay.
+    Following,
+    /// Its payee may have given goods for it with no coverage.
+    Note,
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PassRecord {
@@ -57,6 +67,10 @@ impl Passes {
     pub fn limiting(&self, phone: &PhoneId, directory: &Directory) -> Option<(&PassRecord, Tier)> {
         let (rules, record) = (directory.pass_rules()?, self.table.get(phone)?);
         Some((record, rules.tier_of(record.entry.pass)?.clone()))
+    }
+
+    pub fn read_ahead(&self, phone: PhoneId, readings: &mut Readings) {
+        self.table.read_ahead(phone, readings);
     }
 
     pub fn keep(&mut self, phone: PhoneId, entry: PassEntry) {

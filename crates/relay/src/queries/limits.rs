@@ -6,7 +6,7 @@ use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::{Amount, PhoneId, Tag};
 
 use crate::borrows::LimitsQuery;
-use crate::parts::passes::PassRecord;
+use crate::parts::passes::{LetterKind, PassRecord};
 use crate::parts::payments::{Destination, Offered, Payment};
 
 /// A trader takes notes with no coverage, up to her limit, while letters fill that limit too.
@@ -35,7 +35,14 @@ impl LimitsQuery<'_> {
         Ok(Some(Hour::of(self.chain.height())))
     }
 
-    pub fn check_letter(&self, payee: PhoneId, amount: Amount, is_note: bool) -> Option<Barrier> {
+    pub fn check_letter(
+        &self,
+        payee: PhoneId,
+        amount: Amount,
+        kind: LetterKind,
+    ) -> Option<Barrier> {
+        (kind != LetterKind::Following).then_some(())?;
+        let is_note = kind == LetterKind::Note;
         let (record, tier) = self.members.passes().limiting(&payee, &self.settings.directory)?;
         if record.entry.pass.is_suspended && !(is_note && record.takes_notes(self.chain.height())) {
             return Some(Barrier::Suspended);

@@ -16,7 +16,7 @@ pub enum Prefix {
     LetterQuotas = b'[',
     FirstOwnBreach = b'+',
     Endings = b'|',
-    Passes = b'P',
+    Passes = b'u',
     Census = b'A',
     Spendings = b'F',
     Setbacks = b'I',

@@ -5,7 +5,7 @@ use tallyfern_wire::PhoneId;
 use tallyfern_wire::pass::Spending;
 
 use super::Payment;
-use crate::store::{LoadError, PagedTable, Prefix, stored};
+use crate::store::{LoadError, PagedTable, Prefix, Readings, stored};
 
 pub(crate) struct Spendings {
     table: PagedTable<PhoneId, Spending>,
@@ -20,6 +20,10 @@ impl Spendings {
 
     pub fn of(&self, payer: &PhoneId) -> Option<&Spending> {
         self.table.get(payer)
+    }
+
+    pub fn read_ahead(&self, payer: PhoneId, readings: &mut Readings) {
+        self.table.read_ahead(payer, readings);
     }
 
     pub(super) fn count(&mut self, payment: &Payment) {

@@ -16,6 +16,7 @@ use crate::borrows::KeepMailboxHandler;
 use crate::effects::Due;
 use crate::parts::gauges::Goal;
 use crate::parts::mail::{LetterKey, LetterName, Mail, Upstream, last_chance};
+use crate::parts::passes::LetterKind;
 use crate::parts::peers::Errand;
 use crate::timing::{KEPT_LOCK_BLOCKS, NEAR_CUTOFF_BLOCKS, RELEASE_RETRY_MS};
 
@@ -110,7 +111,7 @@ impl KeepMailboxHandler<'_> {
         origin: RelayId,
         face: Face,
         notice: (&Notice, Option<Secret>),
-        marks: (bool, bool),
+        marks: (bool, LetterKind),
     ) {
         let taken = match self.mail.get((origin, face.hash)).map(|it| it.letter.face) {
             Some(known) => known == face,
@@ -127,7 +128,7 @@ impl KeepMailboxHandler<'_> {
         origin: RelayId,
         face: Face,
         (notice, key): (&Notice, Option<Secret>),
-        (crowded, is_note): (bool, bool),
+        (crowded, kind): (bool, LetterKind),
     ) -> Option<()> {
         let latest = self.chain.height() + 2 * deadlines::MAX_EXPIRY_BLOCKS;
         ((1..=MAX_AMOUNT).contains(&face.amount) && face.expiry <= latest).then_some(())?;
@@ -138,10 +139,8 @@ impl KeepMailboxHandler<'_> {
         self.members.has(&payee).then_some(())?;
         self.may_have_mail(payee, origin, &face.hash).then_some(())?;
         self.could_fit(&payee, origin, face).then_some(())?;
-        // One that follows its payee was held for her already.
-        let is_judged = key.is_none() || is_note;
-        let barrier = is_judged.then(|| self.limits().check_letter(payee, face.amount, is_note));
-        if let Some(cause) = barrier.flatten().map(SetbackCause::Barred) {
+        if let Some(barrier) = self.limits().check_letter(payee, face.amount, kind) {
+            let cause = SetbackCause::Barred(barrier);
             self.gauges.setbacks_mut().note_payment(payee, face, cause, self.chain.height());
             return None;
         }
