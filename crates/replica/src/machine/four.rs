@@ -97,7 +97,10 @@ impl Machine {
         let is_in_step = |peer| {
             let progress = raft.prs().get(raft_id(peer));
             progress.is_some_and(|it| {
-                it.state == ProgressState::Replicate && it.matched >= self.recently_committed()
+                // After a lost link, Raft probes even one that has all, until the next entry.
+                it.matched == raft.raft_log.last_index()
+                    || it.state == ProgressState::Replicate
+                        && it.matched >= self.recently_committed()
             }) && self.fitness_of(peer).is_some_and(|it| it.is_settled_among_four)
         };
         self.is_settled_among_four() && self.others().all(is_in_step)

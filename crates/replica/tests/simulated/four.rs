@@ -104,6 +104,19 @@ fn three_that_grow_to_four_lose_no_batch_whatever_the_faults() {
 }
 
 #[test]
+fn an_idle_group_counts_its_fourth_though_a_link_has_failed() {
+    let mut cluster = Four::of_sizes([4, 3, 4, 4], Tuning::default().away_ticks, 0);
+    cluster.conditions.load = 0.0;
+    cluster.run_for(3000);
+    assert_eq!(cluster.leader(), Some(0));
+    machine(&mut cluster, 0).link_failed(2);
+    cluster.sizes[1] = 4;
+    cluster.crash(1);
+    cluster.start(1);
+    assert!(cluster.reaches(5000, is_whole));
+}
+
+#[test]
 fn after_a_blackout_any_three_serve() {
     for lost in 0..4 {
         let (mut cluster, _) = serving(lost as u64);
