@@ -20,6 +20,8 @@ pub struct Stats {
     /// Of wallets' diaries, which have quotas of their own.
     pub diary_bytes: u64,
     pub height: Height,
+    /// The last block that it has not read, or 0.
+    pub start_height: Height,
     /// It has caught up with every mate since it started.
     pub is_refilled: bool,
     /// Published commitments with a penalty or claim still to confirm.

@@ -104,7 +104,7 @@ pub(crate) struct Totals {
     growth: Growth,
     /// The last block that it has not read, if it began near the tip.
     #[serde(with = "upgrade::added_since_0_8")]
-    start: Option<Cursor>,
+    pub start: Option<Cursor>,
 }
 
 impl Totals {

@@ -1,6 +1,6 @@
 //! Kills, restarts and lost disks.
 
-use tallyfern_wire::envelope::Finding::{Denied, Good};
+use tallyfern_wire::envelope::Finding::{Denied, Good, Spent};
 use tallyfern_wire::envelope::Record;
 
 use crate::support::phone::junk;
@@ -59,4 +59,19 @@ async fn a_new_tower_fills_from_its_mate_and_then_punishes_alone() {
     mate.kill().await.unwrap();
     site.publish(vec![channel.commitment(0)]).await;
     expect_penalty(&site, channel).await;
+}
+
+#[tokio::test]
+async fn an_empty_tower_skips_the_old_blocks_and_still_knows_what_they_spend() {
+    let site = site(1).await;
+    let [open, closed] = &site.open_channels(2).await[..] else { unreachable!("it asked for two") };
+    site.publish(vec![closed.commitment(0)]).await;
+    site.control.mine(10_000).await.unwrap();
+    let _tower = site.start(0);
+    let claims = [open, closed].map(|it| it.uploader(0).upload(&[it.claim(1, 20_000)]));
+    assert_eq!(site.connect(0).await.exchange(&claims).await, [Good, Spent]);
+    until("it says where it began", async || site.stats(0).start_height > 7000).await;
+    site.connect(0).await.upload(&[open.uploader(0).upload(&[open.penalty(0)])]).await;
+    site.publish(vec![open.commitment(0)]).await;
+    expect_penalty(&site, open).await;
 }
