@@ -1,5 +1,7 @@
 # Receipts for ninety days
 
+**Partly overturned** by [9422](9422-receipts-at-full-rate.md), which raises the bounds.
+
 A receipt had no amount, and lay in an unsynced file of the replica that led. It went with that disk.
 
 Receipts are now keys of the replicated state, written in the batch that decides the payment. No leader loads them. They lie in volumes of at most

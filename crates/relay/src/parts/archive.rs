@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use tallyfern_admin::{DAY_SECONDS, Day, Ended, Flows};
 use tallyfern_replica::{Batch, StateView};
-use tallyfern_wire::{Height, Reference, codec};
+use tallyfern_wire::{Height, Reference, codec, upgrade};
 
 use crate::io::Receipt;
 use crate::store::{
@@ -14,12 +14,16 @@ use crate::store::{
 };
 
 const KEPT_DAYS: u64 = 90;
-const VOLUME_RECEIPTS: u32 = 1 << 18;
-/// So at most 33 million receipts are kept.
+/// Ninety-one days at 136 payments a second, which is more than a full relay's peak.
+const MAX_RECEIPTS: u64 = 1 << 30;
+/// A day at that rate fits.
+const VOLUME_RECEIPTS: u32 = 1 << 24;
+/// A search reads each.
 const MAX_VOLUMES: usize = 128;
 /// Far more than a relay decides while its store is behind.
 const MAX_UNSTORED: usize = 1 << 16;
-const DELETIONS_PER_CALL: usize = 1 << 13;
+/// At five calls a second it outruns any leader's payments, and keeps no turn waiting.
+const DELETIONS_PER_CALL: usize = 1 << 10;
 
 /// Big-endian, so that a volume's receipts lie together and volumes are in order.
 type Number = [u8; 4];
@@ -29,6 +33,9 @@ type Number = [u8; 4];
 struct Volume {
     begun: Height,
     receipts: u32,
+    /// The last that has been deleted. A new leader need not read past millions of deleted keys.
+    #[serde(with = "upgrade::added_since_0_8")]
+    deleted_to: Option<[u8; size_of::<Reference>()]>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,8 +68,6 @@ pub(crate) struct Archive {
     /// The receipts that the store may lack yet, each with its volume and its place in that.
     unstored: VecDeque<(Number, u32, Receipt)>,
     newest: u32,
-    /// The last key that this leader has deleted.
-    deleted_to: Vec<u8>,
     day_blocks: u64,
 }
 
@@ -78,7 +83,6 @@ impl Archive {
             unwritten: Unwritten::default(),
             unstored: VecDeque::new(),
             newest,
-            deleted_to: Vec::new(),
             day_blocks,
         })
     }
@@ -94,7 +98,9 @@ impl Archive {
         let number = self.newest.to_be_bytes();
         match self.volumes.edit(&number) {
             Some(volume) => volume.receipts = volume.receipts.saturating_add(1),
-            None => self.volumes.insert(number, Volume { begun: ended.height, receipts: 1 }),
+            None => self
+                .volumes
+                .insert(number, Volume { begun: ended.height, receipts: 1, deleted_to: None }),
         }
         let place = self.volumes.get(&number).map_or(0, |it| it.receipts);
         self.unstored.push_back((number, place, Receipt { reference, ended }));
@@ -119,24 +125,28 @@ impl Archive {
 
     /// Deletes some of the oldest volume, if its time is up or there are too many.
     pub fn prune(&mut self, state: &StateView, height: Height) {
-        let Some((&number, oldest)) = self.volumes.iter().next() else { return };
+        let Some((&number, &oldest)) = self.volumes.iter().next() else { return };
         let is_due =
             u64::from(height) > u64::from(oldest.begun) + (KEPT_DAYS + 1) * self.day_blocks;
-        if !is_due && self.volumes.len() <= MAX_VOLUMES {
+        let receipts: u64 = self.volumes.iter().map(|(_, it)| u64::from(it.receipts)).sum();
+        if !is_due && self.volumes.len() <= MAX_VOLUMES && receipts <= MAX_RECEIPTS {
             return;
         }
         // Its number is not used again in this term.
         self.newest = self.newest.max(u32::from_be_bytes(number).saturating_add(1));
         let first = codec::encode_versioned(Prefix::Archive as u8, &number);
         let end = [&first[..], &[u8::MAX; size_of::<Reference>() + 1]].concat();
-        let (start, mut count) = (first.max([&self.deleted_to[..], &[0]].concat()), 0);
+        let start = [&first[..], &oldest.deleted_to.unwrap_or_default()].concat();
+        let (mut deleted_to, mut count) = (None, 0);
         for pair in state.range(&start, &end).take(DELETIONS_PER_CALL) {
-            self.deleted_to = still_readable(pair.map_err(LoadError::from)).0.to_vec();
-            self.unwritten.0.delete(self.deleted_to.clone());
-            count += 1;
+            let key = still_readable(pair.map_err(LoadError::from)).0.to_vec();
+            (deleted_to, count) = (key.last_chunk().copied(), count + 1);
+            self.unwritten.0.delete(key);
         }
         if count < DELETIONS_PER_CALL {
             self.volumes.remove(&number);
+        } else {
+            self.volumes.insert(number, Volume { deleted_to, ..oldest });
         }
     }
 
@@ -239,6 +249,28 @@ mod tests {
         disk.lead(|archive, _| archive.file(receipt(7, 1), false));
         archive.forget_stored(&disk.state());
         assert_eq!((archive.find_unstored(reference), disk.amount(7, true)), (None, Some(7)));
+    }
+
+    /// Each hour has one real receipt, and only counts the others.
+    fn first_day_kept(per_second: u32) -> Option<u64> {
+        let mut disk = Disk::default();
+        for day in 0..=KEPT_DAYS as u32 {
+            disk.lead(|archive, state| {
+                for hour in 0..24 {
+                    archive.file(receipt(u64::from(day * 24 + hour), day), false);
+                    let newest = archive.volumes.edit(&archive.newest.to_be_bytes());
+                    newest.unwrap().receipts += 3600 * per_second;
+                }
+                archive.prune(state, day);
+            });
+        }
+        (0..KEPT_DAYS).find(|day| disk.amount(day * 24, true).is_some())
+    }
+
+    #[test]
+    fn receipts_last_their_ninety_days_at_a_full_relays_rate_and_have_a_bound() {
+        assert_eq!(first_day_kept(130), Some(0));
+        assert!(first_day_kept(190) > Some(20));
     }
 
     #[test]
