@@ -1,5 +1,7 @@
 # A busy payer never leaves a draining relay
 
+**Partly overturned** by [9421](9421-where-new-phones-go.md), which ends it.
+
 An independent test of the operator's tools found OP11. A friendly close needs a channel with no hold, and a payer that pays at each wake always has one. It is still open.
 
 **Tried, in a8c57d95.** A phone that had just locked a hold asked to leave all the same, and the draining relay published its commitment. The payer then moved.

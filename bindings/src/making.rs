@@ -3,10 +3,9 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use rand::seq::IteratorRandom;
 use tallyfern_wallet::phone::{Key, Phone, Store};
 use tallyfern_wire::crypto::{Secret, VerifyKey};
-use tallyfern_wire::directory::{Directory, RelayStatus, SignedDirectory};
+use tallyfern_wire::directory::{Directory, SignedDirectory};
 
 use crate::error::WalletError;
 use crate::keystore::{Keystore, adapt};
@@ -61,10 +60,10 @@ impl Wallet {
         network: Network,
     ) -> Result<Self, WalletError> {
         let (path, key, directory) = (Path::new(&path), read_key(key)?, network.verified()?);
-        let serving = directory.relays.iter().filter(|relay| relay.status == RelayStatus::Serving);
-        let relay = serving.map(|relay| relay.id).choose(&mut rand::rng());
+        let relay = directory.draw_relay(rand::random());
         let relay = relay.ok_or_else(|| WalletError::bad_input("no relay takes new wallets"))?;
         let mut phone = Phone::create(path, &key, adapt(keystore.clone()), directory, relay)?;
+        phone.note_relay_as_drawn()?;
         phone.open_with_coins()?;
         Self::new(phone, Store::open(path, &key)?, adapt(keystore))
     }

@@ -214,6 +214,9 @@ pub struct LeaderStatus {
     /// Of those, the ones that have ended.
     #[serde(default)]
     pub closing_channels: u64,
+    /// For new phones, by its directory.
+    #[serde(default)]
+    pub weight: Option<u8>,
     #[serde(default)]
     pub currency: Option<Currency>,
     /// In blocks, by its directory.

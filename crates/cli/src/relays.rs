@@ -10,7 +10,7 @@ use tallyfern_wire::RelayId;
 
 use crate::arguments;
 use crate::operator::winding::{self, describe, name};
-use crate::operator::{block_on, recovered};
+use crate::operator::{block_on, recovered, weights};
 use crate::roster::{Cluster, place};
 use crate::terminal::say;
 
@@ -92,7 +92,9 @@ pub fn run(Options { command, cluster }: &Options) -> anyhow::Result<ExitCode> {
             return Ok(say(recovered(block_on(recovery)?)).map(|()| ExitCode::SUCCESS)?);
         }
         Command::Add { ref at } => {
+            let policy = weights::beside_a_new_relay(&roster.directory(), &roster.network())?;
             let relay = roster.add(at)?;
+            policy.iter().try_for_each(|it| roster.set_policy(it))?;
             let address = Address::of(roster.coin_key(relay)).context("its key is not valid")?;
             say(format_args!("Added {relay}. It keeps its money at {address}."))?;
         }

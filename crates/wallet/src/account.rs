@@ -121,6 +121,8 @@ layout! {
     contacts: Contacts = contacts,
     #[serde(with = "upgrade::added_since_0_8")]
     allowance: Option<Allowance> = funds.allowance,
+    #[serde(with = "upgrade::added_since_0_8")]
+    drawn_under: Option<u32> = relays.drawn_under,
 }
 
 impl Account {
@@ -169,6 +171,7 @@ impl Account {
             profile: DatedProfile::default(),
             contacts: Contacts::default(),
             allowance: None,
+            drawn_under: None,
         }
     }
 }
@@ -230,6 +233,7 @@ impl Parts {
                 moves: account.moves,
                 move_is_stored: account.move_is_stored,
                 owed_visits: account.owed_visits,
+                drawn_under: account.drawn_under,
             }),
             recovery: Stored::new(RecoveryRecord {
                 restore: account.recovery,

@@ -8,6 +8,7 @@ use crate::directory::{Directory, LaterFields};
 use crate::invoice::Invoice;
 use crate::pass::PassRules;
 use crate::registrar::Registrar;
+use crate::weights::Weights;
 use crate::{Height, codec};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +17,7 @@ pub struct Policy {
     pub longest_collect: Height,
     pub registrar: Option<Registrar>,
     pub passes: PassRules,
+    pub weights: Weights,
 }
 
 impl Default for Policy {
@@ -24,6 +26,7 @@ impl Default for Policy {
             longest_collect: 7 * DEFAULT_EXPIRY_BLOCKS,
             registrar: None,
             passes: PassRules::default(),
+            weights: Weights::default(),
         }
     }
 }

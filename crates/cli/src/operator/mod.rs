@@ -9,6 +9,7 @@ pub mod registrar;
 pub mod status;
 pub mod support;
 mod tiers;
+pub mod weights;
 pub mod winding;
 
 use std::num::NonZeroUsize;

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::Args;
+use tallyfern_admin::Network;
 use tallyfern_deploy::deployment::Deployment;
 use tallyfern_wallet::{Life, Span};
 use tallyfern_wire::directory::Directory;
@@ -12,6 +13,7 @@ use tallyfern_wire::policy::Policy;
 use tallyfern_wire::registrar::Registrar;
 
 use super::tiers::{self, PassOptions};
+use super::weights::{self, WeightOptions};
 use crate::roster::Cluster;
 use crate::terminal::{harmless, say};
 
@@ -35,6 +37,8 @@ pub struct Options {
     no_registrar: bool,
     #[command(flatten)]
     passes: PassOptions,
+    #[command(flatten)]
+    weights: WeightOptions,
     /// For a deployment: the file of the key that signs the directory.
     #[arg(long, value_name = "FILE", env = "TALLYFERN_SIGNING_KEY")]
     key: Option<PathBuf>,
@@ -44,7 +48,7 @@ pub struct Options {
 
 impl Options {
     /// `None` if it stays as it is.
-    fn changed(&self, directory: &Directory) -> anyhow::Result<Option<Policy>> {
+    fn changed(&self, directory: &Directory, network: &Network) -> anyhow::Result<Option<Policy>> {
         let mut policy = directory.policy();
         if let Some(span) = self.longest_collect {
             let life = Life::CollectWithin(span).on(directory)?.blocks();
@@ -53,12 +57,13 @@ impl Options {
         policy.registrar =
             self.registrar.clone().or(policy.registrar).filter(|_| !self.no_registrar);
         self.passes.change(&mut policy, directory.currency.as_ref())?;
+        self.weights.change(&mut policy.weights, directory, network)?;
         Ok(Some(policy).filter(|it| *it != directory.policy()))
     }
 
     fn in_deployment(&self) -> anyhow::Result<Directory> {
         let mut deployment = Deployment::open(self.cluster.folder())?;
-        if let Some(policy) = self.changed(&deployment.directory())? {
+        if let Some(policy) = self.changed(&deployment.directory(), &deployment.network())? {
             let key = self.key.as_deref().context("a change to a deployment needs --key")?;
             deployment.set_policy(&policy, &deployment.signing_key(key)?)?;
             say("`tallyfern deploy apply` takes the change to the hosts.")?;
@@ -68,7 +73,7 @@ impl Options {
 
     fn under_up(&self) -> anyhow::Result<Directory> {
         let mut roster = self.cluster.roster()?;
-        let Some(policy) = self.changed(&roster.directory())? else {
+        let Some(policy) = self.changed(&roster.directory(), &roster.network())? else {
             return roster.publish().map(|()| roster.directory());
         };
         roster.set_policy(&policy)?;
@@ -92,5 +97,6 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
         )
     }))?;
     say(tiers::in_words(&directory))?;
+    say(weights::in_words(&directory))?;
     Ok(ExitCode::SUCCESS)
 }

@@ -11,7 +11,7 @@ use tallyfern_admin::{
 };
 use tallyfern_wire::currency::shown;
 
-use super::{Target, block_on, headings, table, winding};
+use super::{Target, block_on, headings, table, weights, winding};
 use crate::terminal::{count, harmless, money, say};
 
 const LISTED_BREACHES: usize = 10;
@@ -93,6 +93,7 @@ fn page(overview: &Overview) -> String {
     let parts = chain
         .into_iter()
         .chain([relays, held(overview), towers])
+        .chain(weights::room_table(overview))
         .chain(phones(overview))
         .chain(site_table(&overview.sites))
         .chain(breaches(overview))

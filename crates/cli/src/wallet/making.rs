@@ -4,7 +4,6 @@ use std::io::{self, IsTerminal, Read};
 use std::path::Path;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use rand::seq::IteratorRandom;
 use tallyfern_wallet::phone::{FIRST_ROOM, MAX_BACKUP_BYTES, Phone, Status, Store, Words};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::crypto::VerifyKey;
@@ -101,15 +100,19 @@ fn next_step(error: &anyhow::Error) -> &'static str {
 fn create(common: &Common, options: &New) -> anyhow::Result<Phone> {
     let (path, directory) = (common.wallet_path(), read_directory(common, &options.network)?);
     options.balance.worth(directory.currency.as_ref())?;
-    let serving = directory.relays.iter().filter(|relay| relay.status == RelayStatus::Serving);
-    let any = serving.map(|relay| relay.id).choose(&mut rand::rng());
+    let any = directory.draw_relay(rand::random());
     let relay = options.relay.map(RelayId).or(any).context("no relay takes new wallets")?;
     ensure!(
         directory.relay(relay).is_none_or(|entry| entry.status == RelayStatus::Serving),
         "{relay} is being retired, and takes no new wallets"
     );
     make_folder_of(&path)?;
-    Ok(Phone::create(&path, &common.keys.for_encrypting()?, keystore()?, directory, relay)?)
+    let mut phone =
+        Phone::create(&path, &common.keys.for_encrypting()?, keystore()?, directory, relay)?;
+    if options.relay.is_none() {
+        phone.note_relay_as_drawn()?;
+    }
+    Ok(phone)
 }
 
 async fn open_channel(online: &mut Online<'_>, options: &New) -> anyhow::Result<()> {

@@ -56,5 +56,6 @@ mod support;
 mod theft;
 mod unfinished;
 mod unwell;
+mod weights;
 mod withdrawing;
 mod witnesses;

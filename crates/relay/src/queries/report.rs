@@ -95,6 +95,7 @@ impl ReportQuery<'_> {
             notes: self.payments.in_notes(),
             channels: self.channels.len() as u64,
             closing_channels: self.channels.ended() as u64,
+            weight: Some(self.settings.directory.policy().weights.of(self.settings.id)),
             penalty_window: self.settings.directory.penalty_window,
             old_channels_close_at: self.sunset.height(),
             currency: self.settings.directory.currency.clone(),

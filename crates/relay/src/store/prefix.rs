@@ -20,6 +20,7 @@ pub enum Prefix {
     Census = b'A',
     Spendings = b'F',
     Setbacks = b'I',
+    FirstBusyPayer = b']',
     RefundedLetters = b'B',
     GroupsKeptBy = b'C',
     GroupLosses = b'^',

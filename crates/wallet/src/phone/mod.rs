@@ -272,6 +272,12 @@ impl Phone {
         self.finish_turn()
     }
 
+    /// See [`Wallet::note_relay_as_drawn`].
+    pub fn note_relay_as_drawn(&mut self) -> Result<(), Error> {
+        self.wallet.note_relay_as_drawn();
+        self.finish_turn()
+    }
+
     /// Asks for a channel. It opens under coverage, and [`Event::Opened`] follows.
     pub fn open_channel(&mut self, opening: Opening) -> Result<(), Error> {
         self.wallet.open(opening)?;

@@ -117,6 +117,12 @@ impl Wallet {
         self.parts.take_directory().take_directory(newer)
     }
 
+    /// For a new wallet whose user has named no relay. If it learns of a later directory before it has
+    /// a channel, it draws again.
+    pub fn note_relay_as_drawn(&mut self) {
+        self.parts.relays.draw_anew(self.relay(), self.parts.directory.serial);
+    }
+
     /// The channel opens with the next coverage, and `Event::Opened` follows. From then on the
     /// wallet keeps a channel open by itself, until `leave`.
     pub fn open(&mut self, opening: Opening) -> Result<(), OpenError> {

@@ -260,7 +260,10 @@ fn change(deployment: &mut Deployment, options: &Options) -> anyhow::Result<Stri
         Command::AddRelay { on, key } => {
             let key = deployment.signing_key(&key.path)?;
             block_on(deployment.check_room_for_relay())?;
+            let policy =
+                super::weights::beside_a_new_relay(&deployment.directory(), &deployment.network())?;
             let relay = deployment.add_relay(on, &key)?;
+            policy.iter().try_for_each(|it| deployment.set_policy(it, &key))?;
             let hosts: Vec<_> =
                 deployment.shape().replicas_of(relay).map(|it| deployment.host(it)).collect();
             format!("Added {relay} on {}.", hosts.join(", "))

@@ -2,7 +2,7 @@
 
 use bitcoin::{OutPoint, Transaction};
 use tallyfern_channel::closing::Waiver;
-use tallyfern_channel::{Violation, require};
+use tallyfern_channel::{Channel, Violation, require};
 use tallyfern_wire::chain::{Spend, coin_script, is_commitment, is_summons};
 use tallyfern_wire::crypto::{Signature, VerifyKey};
 use tallyfern_wire::directory::RelayStatus;
@@ -177,7 +177,9 @@ impl CloseChannelHandler<'_> {
         }
     }
 
-    /// A phone with holds, or in mid-update, gets no answer, and asks again when it is at rest.
+    /// A phone in mid-update gets no answer, and asks again when it is at rest. A friendly close carries
+    /// no holds, so a phone with some gets none either, unless the relay has long been draining. Its
+    /// commitment carries them, and also pays the phone at once.
     pub fn on_leave(
         &mut self,
         connection: ConnectionId,
@@ -188,8 +190,15 @@ impl CloseChannelHandler<'_> {
         let tag = self.sessions[&connection]
             .tag()
             .filter(|_| self.sessions[&connection].splice() != Splice::Invited);
-        if let Some(tag) = tag.filter(|tag| self.channels.can_part(tag)) {
+        let Some(tag) = tag else { return Ok(()) };
+        let is_moving = |it: &Channel| it.is_at_rest() && it.terms().keys.guest == payout;
+        if self.channels.can_part(&tag) {
             self.close_mutually(tag, payout, None);
+        } else if self.settings.own_status() == RelayStatus::Draining
+            && self.channels.open(&tag).is_some_and(is_moving)
+            && self.closes.has_waited_for_busy_payers(self.chain.height())
+        {
+            self.force_close(tag, "the relay is draining, and its phone always has a payment held");
         }
         Ok(())
     }

@@ -10,13 +10,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::Txid;
 use tallyfern_channel::closing::at_stake;
 use tallyfern_replica::StateView;
+use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::{Amount, Height, PhoneId, Tag};
 
 use self::bids::Bids;
 pub(crate) use self::bids::{LentCoins, Lot};
 use self::waivers::Waivers;
 use crate::parts::channels::{Channels, Close, spends_from};
-use crate::store::{LoadError, stored, tags_at};
+use crate::store::{LoadError, Prefix, Table, stored, tags_at};
 
 /// A fate that is final, or `Open` once the commitment is.
 #[derive(Clone, Copy)]
@@ -42,14 +43,28 @@ pub(crate) struct Closes {
     awaited: BTreeMap<Tag, Height>,
     bids: Bids,
     waivers: Waivers,
+    /// When a phone with holds first asked to leave this relay as it drains.
+    first_busy_payer: Table<(), Height>,
 }
 
-stored!(Closes: waivers);
+stored!(Closes: waivers, first_busy_payer);
 
 impl Closes {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
         let (followed, unresolved, awaited, bids) = Default::default();
-        Ok(Self { followed, unresolved, awaited, bids, waivers: Waivers::load(state)? })
+        let first_busy_payer = Table::load(state, Prefix::FirstBusyPayer)?;
+        let waivers = Waivers::load(state)?;
+        Ok(Self { followed, unresolved, awaited, bids, waivers, first_busy_payer })
+    }
+
+    /// From the first call. A forced close costs fees, and most payers find a moment with no hold
+    /// within a payment's usual life.
+    pub fn has_waited_for_busy_payers(&mut self, tip: Height) -> bool {
+        let first = self.first_busy_payer.get(&()).copied();
+        if first.is_none() {
+            self.first_busy_payer.insert((), tip);
+        }
+        first.is_some_and(|it| tip.saturating_sub(it) >= DEFAULT_EXPIRY_BLOCKS)
     }
 
     pub fn bids(&self) -> &Bids {

@@ -2,7 +2,9 @@
 
 use tallyfern_sim::{Death, Shape, World};
 use tallyfern_simchain::{Ledger, Params};
+use tallyfern_wallet::Expiry;
 use tallyfern_wire::RelayId;
+use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
 
 use crate::{BALANCE, LONG, closers, hold, shown, visit};
@@ -45,18 +47,23 @@ fn a_sleeping_payee_does_not_count_as_waiting_once_the_outage_is_mended() {
 }
 
 #[test]
-#[should_panic(expected = "the payer has not moved")]
 fn a_payer_that_always_has_a_payment_under_way_leaves_a_draining_relay() {
     let mut world = World::new(Shape::default());
     let payees = [1, 3];
-    hold(&mut world, 0, payees[0], LONG);
+    let life = Expiry::After(DEFAULT_EXPIRY_BLOCKS);
+    hold(&mut world, 0, payees[0], life);
     world.set_status(0, RelayStatus::Draining);
+    // It pays every three hours.
     for wake in 1..=12 {
         stay(&mut world, 0);
-        hold(&mut world, 0, payees[wake % 2], LONG);
+        hold(&mut world, 0, payees[wake % 2], life);
         visit(&mut world, payees[(wake - 1) % 2]);
+        assert!(wake > 8 || closers(&world).is_empty(), "its first day has a forced close");
+        world.mine(DEFAULT_EXPIRY_BLOCKS / 8);
+        world.run_for(10_000);
     }
+    visit(&mut world, payees[0]);
     stay(&mut world, 0);
-    assert!(shown!(world, 0, Delivered) > 0);
+    assert_eq!(shown!(world, 0, Delivered), 13);
     assert_eq!(world.wallet(0).relay(), RelayId(1), "the payer has not moved");
 }

@@ -39,8 +39,23 @@ impl ChooseRelayHandler<'_> {
     }
 
     fn draw_other_relay(&mut self) -> Option<RelayId> {
-        let (others, draw) = (self.other_relays(), u32::from_le_bytes(self.effects.draw_bytes()));
-        others.get(draw as usize % others.len().max(1)).copied()
+        let (others, lot) = (self.other_relays(), u32::from_le_bytes(self.effects.draw_bytes()));
+        self.directory.policy().weights.draw(&others, lot)
+    }
+
+    /// An app's directory can be years old, and list only relays that are full by now.
+    fn follow_later_weights(&mut self) {
+        let (old, serial) = (self.relays.relay, self.directory.serial);
+        if self.channels.homes().next().is_some() || self.channels.next.is_some() {
+            self.relays.end_draws();
+        } else if self.relays.drawn_under.is_some_and(|it| it < serial) {
+            let lot = u32::from_le_bytes(self.effects.draw_bytes());
+            self.relays.draw_anew(self.directory.draw_relay(lot).unwrap_or(old), serial);
+            if self.relays.relay != old {
+                self.restart_patience();
+                self.flush_link().redial();
+            }
+        }
     }
 
     /// Tells whether the wallet goes on asking. A user who waits for a first channel is told as
@@ -71,6 +86,7 @@ impl ChooseRelayHandler<'_> {
 
     /// Moves away from a relay that has cheated, takes no more channels, or does not give one.
     pub fn choose_relay(&mut self) {
+        self.follow_later_weights();
         if self.channels.home.is_none() && self.channels.next.is_some() {
             return self.watch_silence(false);
         }

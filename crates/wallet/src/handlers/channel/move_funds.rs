@@ -14,7 +14,13 @@ use crate::io::Event;
 use crate::parts::channels::Channels;
 use crate::records::coins::Wish;
 use crate::records::home::Custody;
+use crate::records::outgoing::{Outgoing, OutgoingStage};
 use crate::timing::LETTERS_FIRST_MS;
+
+/// Whether it needs no more of its channel. A note comes back for free only while that is open.
+fn is_only_held(sent: &Outgoing) -> bool {
+    sent.stage == OutgoingStage::Saved && sent.outcome.is_none() && !sent.is_note()
+}
 
 impl MoveFundsHandler<'_> {
     /// Only a wallet with many notes needs the kind whose reserve pays for hundreds of holds.
@@ -140,9 +146,15 @@ impl MoveFundsHandler<'_> {
         };
         let home = self.channels.usable_home().expect("it trades");
         let number = home.channel.state().number;
+        // A payer that goes on paying may never be without a hold.
+        let leaves_holds = session.offers.has_added_hold()
+            && session.promises.awaited_until_ms().is_none()
+            && self.funds.wish.is_none()
+            && self.incoming.iter().all(|got| got.line != home.line)
+            && self.outgoing.iter().all(|sent| sent.line != home.line || is_only_held(sent));
         let is_idle = home.channel.is_at_rest()
             && session.inbox.is_empty()
-            && !self.money().has_payments(home.line)
+            && (leaves_holds || !self.money().has_payments(home.line))
             // A ticket is sure only at the relay that has pinned its letter (R29).
             && self.accepted.is_empty();
         if is_idle && self.link.talk().inquiries.ask_to_leave(number) {

@@ -68,7 +68,8 @@ impl OpenChannelHandler<'_> {
             .application
             .not_before_ms()
             .max(self.search.shunned_until_ms(self.relays.relay));
-        if self.channels.next.is_some() || self.recovery.restore.is_some() {
+        let may_draw_anew = self.relays.drawn_under.is_some() && session.refresh.is_pending();
+        if self.channels.next.is_some() || self.recovery.restore.is_some() || may_draw_anew {
             return;
         }
         if self.channels.home.is_some() {

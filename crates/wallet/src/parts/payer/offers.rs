@@ -35,6 +35,7 @@ pub(crate) struct Offers {
     /// Until then none is made beside letters.
     gives_way_until_ms: u64,
     pace: Pace,
+    has_added_hold: bool,
 }
 
 impl Offers {
@@ -75,6 +76,10 @@ impl Offers {
 
     pub fn on_pong(&mut self, pinged_ms: u64, now_ms: u64) {
         self.pace.on_pong(pinged_ms, now_ms);
+    }
+
+    pub fn has_added_hold(&self) -> bool {
+        self.has_added_hold
     }
 
     pub fn standing(&self) -> &BTreeSet<PaymentHash> {
@@ -120,6 +125,7 @@ impl Offers {
 
     pub fn on_update(&mut self, changes: &Changes) {
         (self.is_updating, self.fresh) = (false, 0);
+        self.has_added_hold |= !changes.added.is_empty();
         changes.added.iter().for_each(|hold| _ = self.standing.remove(&hold.hash));
         for hash in changes.resolved() {
             self.lingering.remove(&hash);

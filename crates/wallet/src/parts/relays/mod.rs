@@ -27,6 +27,8 @@ pub(crate) struct RelaysRecord {
     pub move_is_stored: bool,
     /// Relays that may not have heard that their news was shown, and the tries left for each.
     pub owed_visits: BTreeMap<RelayId, u8>,
+    /// The serial of the directory that a new wallet's relay was drawn from, until it has a channel.
+    pub drawn_under: Option<u32>,
 }
 
 impl Relays {
@@ -34,8 +36,21 @@ impl Relays {
         self.relay
     }
 
+    /// No invoice names the relay before, so nothing is forwarded.
+    pub fn draw_anew(&mut self, relay: RelayId, serial: u32) {
+        let record = self.edit();
+        (record.relay, record.drawn_under) = (relay, Some(serial));
+    }
+
+    pub fn end_draws(&mut self) {
+        if self.drawn_under.is_some() {
+            self.edit().drawn_under = None;
+        }
+    }
+
     /// `last_channels` is the relay of the channel that ended last.
     pub fn move_to(&mut self, relay: RelayId, last_channels: Option<RelayId>) {
+        self.end_draws();
         let record = self.edit();
         let old = record.relay;
         // Relays that were only tried must not push out those that printed invoices name.
