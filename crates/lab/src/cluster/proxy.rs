@@ -1,6 +1,7 @@
 //! Partitions and delays, staged by proxies that stand between the nodes concerned.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
@@ -8,14 +9,14 @@ use anyhow::ensure;
 use tallyfern_deploy::Plan;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::script::Node;
 
-/// Each takes a listener and two sockets of this process's open files.
+/// Each takes a listener and three sockets of this process's open files.
 const MAX_PROXIES: usize = 4000;
 const CHUNK_BYTES: usize = 16 * 1024;
 /// In one direction of one connection. Past it the sender is held back, as by a full TCP window.
@@ -65,10 +66,11 @@ impl Proxies {
     }
 
     async fn add(&mut self, from: Node, to: Node, target: SocketAddr) -> anyhow::Result<()> {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        let (listener, socket) = bind_both().await?;
         self.routes.insert((from, target.to_string()), listener.local_addr()?);
         let mut watch = |way| self.conditions.entry(way).or_default().subscribe();
         let (out, back) = (watch((from, to)), watch((to, from)));
+        self.listeners.spawn(carry_datagrams(socket, target, [out.clone(), back.clone()]));
         self.listeners.spawn(async move {
             let mut connections = JoinSet::new();
             loop {
@@ -107,6 +109,49 @@ impl Proxies {
 type Watched = watch::Receiver<Condition>;
 /// Bytes and when they are due. No bytes mean the end of the stream.
 type Chunk = (Instant, Vec<u8>);
+
+/// On one port.
+async fn bind_both() -> io::Result<(TcpListener, UdpSocket)> {
+    loop {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        match UdpSocket::bind(listener.local_addr()?).await {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
+            socket => return Ok((listener, socket?)),
+        }
+    }
+}
+
+/// Between `target` and whoever else has sent last. A partition loses them.
+async fn carry_datagrams(socket: UdpSocket, target: SocketAddr, [out, back]: [Watched; 2]) {
+    let (mut buffer, mut dialler) = (vec![0; CHUNK_BYTES], target);
+    // By when each is due, and then in the order of their coming.
+    let (mut on_the_way, mut count) = (BTreeMap::<_, (Vec<u8>, SocketAddr)>::new(), 0_u64);
+    loop {
+        let next = on_the_way.first_key_value().map(|(&(due, _), _)| due);
+        let due = async {
+            if let Some(due) = next.filter(|&it| it > Instant::now()) {
+                sleep_until(due).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = due, if next.is_some() => {
+                let (_, (bytes, to)) = on_the_way.pop_first().expect("one is due");
+                socket.send_to(&bytes, to).await.ok();
+            }
+            received = socket.recv_from(&mut buffer) => {
+                let Ok((length, from)) = received else { continue };
+                dialler = if from == target { dialler } else { from };
+                let (way, to) = if from == target { (&back, dialler) } else { (&out, target) };
+                let Condition { cut, delay } = *way.borrow();
+                if !cut && on_the_way.len() < MAX_CHUNKS_ON_THE_WAY {
+                    count += 1;
+                    on_the_way.insert((Instant::now() + delay, count), (buffer[..length].to_vec(), to));
+                }
+            }
+        }
+    }
+}
 
 async fn carry(dialler: TcpStream, target: SocketAddr, mut out: Watched, back: Watched) {
     let (from_dialler, to_dialler) = split(dialler);
@@ -186,6 +231,29 @@ mod tests {
         let mut received = Vec::new();
         b.read_to_end(&mut received).await.unwrap();
         assert_eq!(received, b"held");
+    }
+
+    #[tokio::test]
+    async fn a_partition_loses_datagrams_and_a_delay_holds_them_back() {
+        let bind = || UdpSocket::bind((Ipv4Addr::LOCALHOST, 0));
+        let (a, b) = (bind().await.unwrap(), bind().await.unwrap());
+        let (mut proxies, target) = (Proxies::default(), b.local_addr().unwrap());
+        proxies.add(A, B, target).await.unwrap();
+        a.connect(proxies.route(A, &target.to_string())).await.unwrap();
+        let mut byte = [0];
+        proxies.partition(&[vec![A], vec![B]]);
+        a.send(&[1]).await.unwrap();
+        assert!(timeout(A_WHILE, b.recv(&mut byte)).await.is_err());
+        proxies.partition(&[]);
+        a.send(&[2]).await.unwrap();
+        let (_, proxy) = b.recv_from(&mut byte).await.unwrap();
+        assert_eq!(byte, [2]);
+        b.send_to(&[3], proxy).await.unwrap();
+        a.recv(&mut byte).await.unwrap();
+        assert_eq!(byte, [3]);
+        proxies.delay(B, A, Duration::from_secs(3600));
+        b.send_to(&[4], proxy).await.unwrap();
+        assert!(timeout(A_WHILE, a.recv(&mut byte)).await.is_err());
     }
 
     #[tokio::test]
