@@ -25,7 +25,6 @@ mod pace;
 mod ports;
 mod reflex;
 mod seats;
-mod shortcut;
 mod socket;
 mod sources;
 mod standby;

@@ -357,11 +357,7 @@ async fn answer(
             handshake.write_message(&payload, out)
         })
         .map_err(|_| CloseCause::Corrupt)?;
-        Ok::<_, CloseCause>(Session::new(socket, handshake, BytesMut::new(), opening))
+        Ok(Session::new(socket, handshake, BytesMut::new(), opening))
     };
-    let mut session = listener.compute(seal).await?;
-    if outbox.limits.keep_alive.is_some() {
-        session.allow_shortcut(switchboard, None);
-    }
-    Ok(session)
+    listener.compute(seal).await
 }

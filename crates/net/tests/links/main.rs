@@ -17,6 +17,5 @@ mod raw;
 mod replaced_keys;
 mod rig;
 mod seats;
-mod shortcuts;
 mod takeovers;
 mod unanswered;
