@@ -138,10 +138,12 @@ fn set_next_beat(beat: Option<(Instant, Waker)>) {
 
 /// The CPU time that the logic has used since the last look, and since when it is running now.
 ///
-/// Time on the clock would call the stand-in whenever the machine is short of cores.
+/// Time on the clock would call the stand-in whenever the machine is short of cores. But it takes no
+/// system call to read, and is never less. So it serves until it has seemed much.
 #[derive(Default)]
 struct Work {
     times: Mutex<(Duration, Option<Instant>)>,
+    counts_cpu: AtomicBool,
     has_help: AtomicBool,
 }
 
@@ -152,10 +154,10 @@ impl Work {
 
     fn time<T>(&self, work: impl FnOnce() -> T) -> T {
         let cpu_time = || Duration::try_from(clock_gettime(ThreadCPUTime)).unwrap_or_default();
-        let before = cpu_time();
-        self.times().1 = Some(Instant::now());
+        let (before, began) = (self.counts_cpu.load(SeqCst).then(cpu_time), Instant::now());
+        self.times().1 = Some(began);
         let output = work();
-        let spent = cpu_time().saturating_sub(before);
+        let spent = before.map_or_else(|| began.elapsed(), |it| cpu_time().saturating_sub(it));
         let mut times = self.times();
         *times = (times.0 + spent, None);
         output
@@ -163,8 +165,9 @@ impl Work {
 
     fn needs_help(&self, most_share: f32) -> bool {
         let (spent, since) = &mut *self.times();
-        std::mem::take(spent).div_duration_f32(LOOK_EVERY) > most_share
-            || since.is_some_and(|since| since.elapsed() >= STUCK_AFTER)
+        let share = std::mem::take(spent).div_duration_f32(LOOK_EVERY);
+        let was_cpu = self.counts_cpu.swap(share > BUSY_SHARES.1 / 2.0, SeqCst);
+        (was_cpu && share > most_share) || since.is_some_and(|since| since.elapsed() >= STUCK_AFTER)
     }
 }
 
