@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness};
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::Height;
-use tallyfern_wire::chain::{OutputStatus, Spend};
+use tallyfern_wire::chain::{OutputStatus, Spend, shown_preimages};
 use tallyfern_wire::limits::MAX_CLAIM_HASHES;
 
 use crate::protocol::BATCH_BYTES;
@@ -24,6 +24,12 @@ const PLAIN_BASE_BYTES: usize = 4 << 10;
 const FIRST_OUTPUTS: usize = 4;
 /// No script that a phone knows is longer.
 const MAX_SCRIPT_BYTES: usize = 34;
+
+/// Whether it only spends coins by their keys, as a funding does. Such a transaction ends no channel
+/// and shows no secret, so towers are not sent it.
+pub fn is_plain(tx: &Transaction) -> bool {
+    tx.input.iter().all(|input| input.witness.len() <= 1) && shown_preimages(tx).next().is_none()
+}
 
 /// The answer for one outpoint.
 #[derive(Serialize, Deserialize)]

@@ -67,6 +67,8 @@ pub enum Request {
     Start(tallyfern_wire::Height),
     /// Answered with each tag's last spend up to this block. A chain that lacks the block refuses.
     OldSpends(crate::Cursor, Vec<tallyfern_wire::Tag>),
+    /// As `Blocks`, but with no bytes for a transaction that [is plain](crate::is_plain).
+    LeanBlocks(Position),
 }
 
 /// The replica that answers on a link. The other two pass their links on to it.

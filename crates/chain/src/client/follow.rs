@@ -31,21 +31,21 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 struct Follower {
     events: mpsc::Sender<ChainEvent>,
     cursor: Option<Cursor>,
-    partial: Option<(BlockHash, Vec<Transaction>)>,
+    /// With a gap for each transaction that was left out.
+    partial: Option<(BlockHash, Vec<Option<Transaction>>)>,
     /// `Lost` is said once for each outage.
     lost: bool,
-    trim: fn(Transaction) -> Transaction,
+    /// Only a lean follower has one.
+    trim: Option<Trim>,
 }
 
+type Trim = fn(Transaction) -> Transaction;
+
 impl ChainClient {
-    /// As [`Self::follow`], for a node that needs only a part of some transactions. A block has no
-    /// bound on its bytes, so each passes through `trim` as it arrives.
-    pub fn follow_trimmed(
-        &self,
-        from: Option<Cursor>,
-        trim: fn(Transaction) -> Transaction,
-    ) -> mpsc::Receiver<ChainEvent> {
-        spawn(self.clone(), from, trim)
+    /// As [`Self::follow`], for a node that needs no [plain](crate::is_plain) transaction, and only a
+    /// part of others. A block has no bound on its bytes, so each passes through `trim` as it arrives.
+    pub fn follow_trimmed(&self, from: Option<Cursor>, trim: Trim) -> mpsc::Receiver<ChainEvent> {
+        spawn(self.clone(), from, Some(trim))
     }
 
     /// Whether a follower's last page took over 5 s. Such a follower may fall ever further behind.
@@ -62,7 +62,7 @@ impl ChainClient {
 pub(super) fn spawn(
     chain: ChainClient,
     from: Option<Cursor>,
-    trim: fn(Transaction) -> Transaction,
+    trim: Option<Trim>,
 ) -> mpsc::Receiver<ChainEvent> {
     let (events, receiver) = mpsc::channel(QUEUED_EVENTS);
     let follower =
@@ -111,7 +111,8 @@ impl Follower {
             }
             let partial = self.partial.as_ref().map(|(hash, txs)| (*hash, txs.len() as u32));
             let position = Position { after: cursor, partial };
-            let (page, took) = reader.ask(&Request::Blocks(position)).await?;
+            let request = if self.trim.is_some() { Request::LeanBlocks } else { Request::Blocks };
+            let (page, took) = reader.ask(&request(position)).await?;
             pool.lacks_blocks.store(false, Relaxed);
             tip_age = matches!(page, Page::Parts { at_tip: true, .. }).then_some(took);
             match page {
@@ -138,10 +139,15 @@ impl Follower {
         // The server starts over if a reorg has replaced the block that was half read.
         txs.truncate(part.first_tx as usize);
         for bytes in &part.txs {
-            txs.push((self.trim)(consensus::deserialize(bytes).map_err(invalid)?));
+            let read = || consensus::deserialize(bytes).map_err(invalid);
+            txs.push(match self.trim {
+                Some(_) if bytes.is_empty() => None,
+                Some(trim) => Some(trim(read()?)),
+                None => Some(read()?),
+            });
         }
         if part.ends_block {
-            return Ok(Some(Block::after(parent, part.hash, txs)));
+            return Ok(Some(Block::after(parent, part.hash, txs.into_iter().flatten().collect())));
         }
         self.partial = Some((part.hash, txs));
         Ok(None)

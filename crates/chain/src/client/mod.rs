@@ -272,7 +272,7 @@ impl ChainClient {
     /// receiver is dropped. A chain that never had `from` counts as lost.
     /// Must be called within a Tokio runtime.
     pub fn follow(&self, from: Option<Cursor>) -> mpsc::Receiver<ChainEvent> {
-        follow::spawn(self.clone(), from, |whole| whole)
+        follow::spawn(self.clone(), from, None)
     }
 
     async fn call<T: DeserializeOwned>(&self, request: &Request) -> Result<T, ChainError> {

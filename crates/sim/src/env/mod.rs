@@ -96,6 +96,8 @@ pub struct Env {
     pub relay_stores: Vec<RelayStore>,
     /// Runs each step of the relays' logic, so that a test can measure it.
     pub around_relays: fn(&mut dyn FnMut()),
+    /// Likewise, for each input to a tower.
+    pub around_towers: fn(&mut dyn FnMut()),
     pub(crate) tower_stores: BTreeMap<Party, tallyfern_tower::MemoryStore>,
     /// Of those that run, as of their last tick.
     pub(crate) leader_statuses: BTreeMap<Party, tallyfern_admin::LeaderStatus>,
@@ -129,6 +131,7 @@ impl Env {
             phone_stores: vec![PhoneStore::new(directory); shape.phones],
             relay_stores: (0..shape.relays).map(|_| RelayStore::default()).collect(),
             around_relays: |step| step(),
+            around_towers: |step| step(),
             tower_stores: BTreeMap::new(),
             leader_statuses: BTreeMap::new(),
             tower_statuses: BTreeMap::new(),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tallyfern_chain::{ChainEvent, is_plain};
 use tallyfern_tower::{
     self as tower, ChainAnswer, ChainRequest, MemoryStore, Output, Settings, Store, Survey, Tower,
     Writes,
@@ -111,6 +112,12 @@ impl Actor for TowerNode {
                 Some(tower::Input::Written)
             }
             Input::Link(event) => Some(tower::Input::Link(event)),
+            Input::Chain(ChainEvent::Connected(mut block)) => {
+                if block.txs.iter().any(is_plain) {
+                    Arc::make_mut(&mut block).txs.retain(|tx| !is_plain(tx));
+                }
+                Some(tower::Input::Chain(ChainEvent::Connected(block)))
+            }
             Input::Chain(event) => Some(tower::Input::Chain(event)),
             Input::Reply(reply) => {
                 let (round, answer) = super::reply(reply);
@@ -119,7 +126,13 @@ impl Actor for TowerNode {
             Input::Raft(..) => None,
         };
         if let Some(input) = input {
-            self.tower.handle(env.now_ms(), input).expect(SOUND);
+            let mut input = Some(input);
+            (env.around_towers)(&mut || {
+                input
+                    .take()
+                    .into_iter()
+                    .for_each(|it| self.tower.handle(env.now_ms(), it).expect(SOUND));
+            });
             self.carry_out(env, me);
         }
         while self.tower.step(env.now_ms()).expect(SOUND) {}

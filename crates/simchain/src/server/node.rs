@@ -26,7 +26,7 @@ use super::checks::{Checks, Visit};
 use super::config::Config;
 use super::directory::DirectoryFile;
 use super::log::Log;
-use super::pages::{PageCache, page};
+use super::pages::{Detail, PageCache, page};
 use super::records::{Records, View};
 use super::staging::Staging;
 use crate::Ledger;
@@ -173,7 +173,8 @@ impl Node {
             Request::SignedFaucet(id, grants, signature) => {
                 self.grant(id, grants, Some(signature)).await?
             }
-            Request::Blocks(position) => self.next_page(position).await?,
+            Request::Blocks(position) => self.next_page(position, Detail::Whole).await?,
+            Request::LeanBlocks(position) => self.next_page(position, Detail::Lean).await?,
         })
     }
 
@@ -341,13 +342,13 @@ impl Node {
         self.with_ledger(move |ledger| ledger.admit(left, route)).await
     }
 
-    async fn next_page(self: &Arc<Self>, position: Position) -> Result<Answer> {
+    async fn next_page(self: &Arc<Self>, position: Position, detail: Detail) -> Result<Answer> {
         let mut news = self.published.subscribe();
         timeout(TIP_WAIT, news.wait_for(|published| published.tip != position.after)).await.ok();
         self.confirm_lead().await?;
         let Published { tip, view } = news.borrow().clone();
-        let read = || self.read(view, move |view| encode(page(view, tip, position)));
-        self.pages.slot(position, tip).get_or_try_init(read).await.cloned()
+        let read = || self.read(view, move |view| encode(page(view, tip, (position, detail))));
+        self.pages.slot((position, detail), tip).get_or_try_init(read).await.cloned()
     }
 
     /// The lock is fair, so neither mining nor requests can starve the other.

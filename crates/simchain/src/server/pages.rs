@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, PoisonError};
 
+use bitcoin::consensus;
 use serde_bytes::ByteBuf;
 use tallyfern_chain::protocol::{BATCH_BYTES, Page, Part, Position};
-use tallyfern_chain::{Cursor, Refusal};
+use tallyfern_chain::{Cursor, Refusal, is_plain};
 use tokio::sync::OnceCell;
 
 use crate::Read;
@@ -16,7 +17,18 @@ const PART_BYTES: usize = 48;
 /// Enough for followers that are spread over one very large block.
 const CACHED_PAGES: usize = 64;
 
-pub(super) fn page(store: &impl Read, tip: Cursor, position: Position) -> Result<Page, Refusal> {
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Detail {
+    Whole,
+    /// Plain transactions keep only their places. They still count towards a page's size, as they are read.
+    Lean,
+}
+
+pub(super) fn page(
+    store: &impl Read,
+    tip: Cursor,
+    (position, detail): (Position, Detail),
+) -> Result<Page, Refusal> {
     let history = History(store);
     let to = history.fork_point(position.after).ok_or_else(Refusal::unknown_block)?;
     if to != position.after {
@@ -30,7 +42,9 @@ pub(super) fn page(store: &impl Read, tip: Cursor, position: Position) -> Result
         bytes += PART_BYTES;
         for tx in history.encoded_txs(height + 1, first_tx..header.txs) {
             bytes += tx.len();
-            txs.push(ByteBuf::from(tx));
+            let is_left_out =
+                detail == Detail::Lean && consensus::deserialize(&tx).is_ok_and(|it| is_plain(&it));
+            txs.push(if is_left_out { ByteBuf::new() } else { tx.into() });
             if bytes >= BATCH_BYTES {
                 break;
             }
@@ -46,20 +60,21 @@ pub(super) fn page(store: &impl Read, tip: Cursor, position: Position) -> Result
 }
 
 type Slot = Arc<OnceCell<Arc<Vec<u8>>>>;
+type Asked = (Position, Detail);
 
 /// Followers at the tip all ask for the same page, which is read and encoded once.
 #[derive(Default)]
-pub(super) struct PageCache(Mutex<VecDeque<((Position, Cursor), Slot)>>);
+pub(super) struct PageCache(Mutex<VecDeque<((Asked, Cursor), Slot)>>);
 
 impl PageCache {
-    pub fn slot(&self, position: Position, tip: Cursor) -> Slot {
+    pub fn slot(&self, asked: Asked, tip: Cursor) -> Slot {
         let mut slots = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some((_, slot)) = slots.iter().find(|(key, _)| *key == (position, tip)) {
+        if let Some((_, slot)) = slots.iter().find(|(key, _)| *key == (asked, tip)) {
             return slot.clone();
         }
         let slot = Slot::default();
         slots.truncate(CACHED_PAGES - 1);
-        slots.push_front(((position, tip), slot.clone()));
+        slots.push_front(((asked, tip), slot.clone()));
         slot
     }
 }
@@ -80,7 +95,8 @@ mod tests {
         let hash = ledger.mine(1).hash;
         let read = |ledger: &Ledger, partial| {
             let position = Position { after: Cursor::genesis(), partial };
-            let Ok(Page::Parts { parts, at_tip }) = page(ledger.store(), ledger.tip(), position)
+            let Ok(Page::Parts { parts, at_tip }) =
+                page(ledger.store(), ledger.tip(), (position, Detail::Whole))
             else {
                 panic!("genesis is on every branch");
             };

@@ -164,7 +164,8 @@ impl Port {
                     continue;
                 }
                 // A page is confirmed after its wait for a block.
-                if !is_confirmed && !matches!(request, Request::Blocks(_)) {
+                if !is_confirmed && !matches!(request, Request::Blocks(_) | Request::LeanBlocks(_))
+                {
                     confirmed_bytes = link.waiting().len();
                     node.confirm_lead().await.map_err(end_term)?;
                 }

@@ -175,6 +175,32 @@ async fn blocks_and_lists_larger_than_a_frame_arrive_whole() {
 }
 
 #[tokio::test]
+async fn a_lean_follower_gets_only_what_runs_a_script_even_from_a_block_of_many_pages() {
+    let folder = TempDir::new().unwrap();
+    let chain = Chain::start(config(&folder)).await;
+    let (funding, owner) = (Funding::new(3), key(1));
+    let coins = chain.client.faucet(vec![(owner.public(), COIN); 3]).await.unwrap();
+    let mut plain = chain.spends(6, 800_000).await;
+    let mut commitments = Vec::new();
+    for coin in coins {
+        let output = vec![pay(funding.script.clone(), COIN / 2)];
+        let opening = sign(Transaction { output, ..spend(&[coin], 0) }, &owner, COIN);
+        commitments.push(funding.commitment(crate::txs::output(&opening, 0), anyone(), 1000));
+        plain.insert(0, opening);
+    }
+    let tip = chain.control.mine(1).await.unwrap();
+    let mut whole = chain.client.follow(Some(tip));
+    let mut lean = chain.client.follow_trimmed(Some(tip), |it| it);
+    let mixed = plain.chunks(3).zip(&commitments).flat_map(|(plain, it)| plain.iter().chain([it]));
+    let mixed = Vec::from_iter(mixed.cloned());
+    assert_eq!(chain.control.force(mixed.clone()).await.unwrap(), vec![Ok(()); 12]);
+    let tip = chain.control.mine(1).await.unwrap();
+    assert!(next_block(&mut whole).await.txs == mixed);
+    let block = next_block(&mut lean).await;
+    assert!(block.cursor() == tip && block.txs == commitments);
+}
+
+#[tokio::test]
 async fn three_senders_of_the_same_batch_get_the_same_verdicts() {
     let folder = TempDir::new().unwrap();
     let chain = Chain::start(config(&folder)).await;
