@@ -18,6 +18,9 @@ const MAX_RUNS: usize = 36;
 /// Writes that can wait should do so from here on, so that the others never meet `MAX_RUNS`.
 const MANY_RUNS: usize = 16;
 const REWRITTEN_TABLE_BYTES: u64 = 64_000_000;
+/// Stores that are loaded alike all compact at once, and soonest at a peak. With this a compaction has a
+/// third of another thread's share of a busy core (journal 9382).
+const NICENESS: i32 = 5;
 
 pub(crate) struct Compactor {
     shared: Arc<Shared>,
@@ -109,6 +112,10 @@ impl Shared {
     }
 
     fn run(&self) {
+        // Elsewhere that would lower the whole process. If it fails, compactions only come sooner.
+        if cfg!(target_os = "linux") {
+            rustix::process::nice(NICENESS).ok();
+        }
         while self.wait_until_wanted() {
             let is_halted = || self.gate.check_compactions().is_err();
             let has_stepped = self.round().ok().or_else(|| is_halted().then_some(false));
