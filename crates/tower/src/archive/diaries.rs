@@ -1,5 +1,6 @@
 //! Wallets' diaries. Their pages have quotas of their own, so none can cost a record its place.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -70,10 +71,10 @@ impl<S: Store> Archive<S> {
     }
 
     /// For comparing with a mate.
-    pub fn listed_contents(&self, key: &DiaryName) -> Result<Option<Contents>> {
+    pub fn listed_contents(&self, key: &DiaryName) -> Result<Option<Cow<'_, Contents>>> {
         match self.recent_diaries.peek(key) {
-            Some(contents) => Ok(Some(contents.clone())),
-            None => Ok(self.diary(key)?.map(|it| it.contents)),
+            Some(contents) => Ok(Some(Cow::Borrowed(contents))),
+            None => Ok(self.diary(key)?.map(|it| Cow::Owned(it.contents))),
         }
     }
 
@@ -199,7 +200,8 @@ impl<S: Store> Archive<S> {
             return Ok(Filed::Full);
         }
         gone.into_iter().for_each(|id| self.staged.delete(keys::diary_page(key, id)));
-        self.staged.put(keys::diary_page(key, page.id), codec::encode(page));
+        let row = codec::append(page, Vec::with_capacity(bytes_of(page) as usize));
+        self.staged.put(keys::diary_page(key, page.id), row);
         self.put_diary(key, old.as_ref(), &new);
         Ok(Filed::Stored)
     }

@@ -145,7 +145,7 @@ pub(super) fn claim_stamp(shelf_id: u64, state: StateNumber) -> Vec<u8> {
 }
 
 pub(super) fn keyless(name: &ShelfName) -> Vec<u8> {
-    [vec![KEYLESS], shelf(name)].concat()
+    [&[KEYLESS][..], &shelf(name)].concat()
 }
 
 pub(super) fn all_keyless() -> Range<Vec<u8>> {
@@ -197,7 +197,7 @@ pub(super) fn nameless_diary(half: HalfName) -> Vec<u8> {
 
 pub(super) fn diary_page(diary: impl Into<HalfName>, PageId { volume, number }: PageId) -> Vec<u8> {
     let (volume, number) = (volume.to_be_bytes(), number.to_be_bytes());
-    [&all_diary_pages().start[..], &diary.into().0, &volume, &number].concat()
+    [&[BULK_PREFIX][..], &DIARY_PAGES, &diary.into().0, &volume, &number].concat()
 }
 
 pub(super) fn all_diary_pages() -> Range<Vec<u8>> {

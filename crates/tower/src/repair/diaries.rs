@@ -1,6 +1,7 @@
 //! Copying diaries, in the pauses of the same conversation as records.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::borrow::Cow;
+use std::collections::VecDeque;
 
 use tallyfern_wire::GroupId;
 use tallyfern_wire::diary::{
@@ -9,8 +10,9 @@ use tallyfern_wire::diary::{
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::tower::Ticket;
 
+use super::grown::Grown;
 use super::{FromMate, MAX_SHELVES, ToMate};
-use crate::archive::{Archive, CACHED_CHANNELS, Contents, Filed, Origin};
+use crate::archive::{Archive, Contents, Filed, Origin};
 use crate::store::{Result, Store};
 
 /// More than an honest mate's answer has. Each takes a signature to check.
@@ -20,20 +22,17 @@ const MAX_PAGES: usize = MAX_READ_BYTES as usize / MIN_PAGE_BYTES;
 pub(super) struct DiarySupplier {
     /// The last that has been listed, while a pass over all of them goes on.
     sweep: Option<Option<DiaryName>>,
-    grown: BTreeSet<DiaryName>,
-    /// In the order of their growth, so that no diaries can hide the others.
-    queue: VecDeque<DiaryName>,
+    grown: Grown<DiaryName>,
 }
 
 impl DiarySupplier {
     pub fn new() -> Self {
-        Self { sweep: Some(None), grown: BTreeSet::new(), queue: VecDeque::new() }
+        Self { sweep: Some(None), grown: Grown::new() }
     }
 
     pub fn note_growth(&mut self, key: DiaryName) {
-        self.queue.extend(self.grown.insert(key).then_some(key));
-        if self.grown.len() > CACHED_CHANNELS {
-            *self = Self::new();
+        if !self.grown.note(key) {
+            self.sweep = Some(None);
         }
     }
 
@@ -44,9 +43,8 @@ impl DiarySupplier {
     /// `None` if there is nothing to list.
     pub fn list<S: Store>(&mut self, archive: &Archive<S>) -> Result<Option<FromMate>> {
         let mut listed = Vec::new();
-        for key in self.queue.drain(..self.queue.len().min(MAX_SHELVES / 2)) {
-            self.grown.remove(&key);
-            listed.extend(archive.listed_contents(&key)?.map(|it| (key, it)));
+        for key in std::iter::from_fn(|| self.grown.take()).take(MAX_SHELVES / 2) {
+            listed.extend(archive.listed_contents(&key)?.map(|it| (key, it.into_owned())));
         }
         if let Some(last) = self.sweep {
             for entry in archive.diaries_after(last).take(MAX_SHELVES - listed.len()) {
@@ -148,6 +146,9 @@ impl DiaryWants {
     }
 }
 
-fn own_contents<S: Store>(archive: &Archive<S>, key: &DiaryName) -> Result<Contents> {
+fn own_contents<'a, S: Store>(
+    archive: &'a Archive<S>,
+    key: &DiaryName,
+) -> Result<Cow<'a, Contents>> {
     Ok(archive.listed_contents(key)?.unwrap_or_default())
 }

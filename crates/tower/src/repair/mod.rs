@@ -6,6 +6,7 @@
 //! The towers of a retiring group are copied from in the same way, by their heirs in all the others.
 
 mod diaries;
+mod grown;
 mod mates;
 mod offers;
 mod parting;

@@ -1,13 +1,12 @@
 //! The side of a link that is copied from.
 
-use std::collections::BTreeSet;
-
 use tallyfern_wire::diary::DiaryName;
 use tallyfern_wire::{Height, StateNumber, TowerId};
 
 use super::diaries::{self, DiarySupplier};
+use super::grown::Grown;
 use super::{FromMate, MAX_OFFERS, MAX_SHELVES, Offer, PAGE_BYTES, Reply, ToMate};
-use crate::archive::{Archive, CACHED_CHANNELS, ShelfName};
+use crate::archive::{Archive, ShelfName};
 use crate::store::{Result, Store};
 
 /// Everything is listed again this often, for a mate that had no room the last time.
@@ -17,9 +16,7 @@ pub(crate) struct Supplier {
     sweep: Sweep,
     /// `None` for an heir.
     mate: Option<TowerId>,
-    grown: BTreeSet<ShelfName>,
-    /// What is left of an earlier `grown`. It goes first, so that no shelves can hide the others.
-    overdue: BTreeSet<ShelfName>,
+    grown: Grown<ShelfName>,
     diaries: DiarySupplier,
     has_listed_diaries_last: bool,
 }
@@ -35,8 +32,7 @@ impl Supplier {
         Self {
             sweep: Sweep::After(None),
             mate: None,
-            grown: BTreeSet::new(),
-            overdue: BTreeSet::new(),
+            grown: Grown::new(),
             diaries: DiarySupplier::new(),
             has_listed_diaries_last: false,
         }
@@ -65,12 +61,8 @@ impl Supplier {
 
     pub fn note_growth(&mut self, name: ShelfName) {
         // A sweep lists unstamped copies, after the tower's own.
-        if name.mate().is_some() {
-            return;
-        }
-        self.grown.insert(name);
-        if self.grown.len() > CACHED_CHANNELS {
-            (self.sweep, self.grown) = (Sweep::After(None), BTreeSet::new());
+        if name.mate().is_none() && !self.grown.note(name) {
+            self.sweep = Sweep::After(None);
         }
     }
 
@@ -107,13 +99,6 @@ impl Supplier {
         answer.map(Some)
     }
 
-    fn next_grown(&mut self) -> Option<ShelfName> {
-        if self.overdue.is_empty() {
-            std::mem::swap(&mut self.overdue, &mut self.grown);
-        }
-        self.overdue.pop_first().inspect(|name| _ = self.grown.remove(name))
-    }
-
     fn list<S: Store>(&mut self, archive: &mut Archive<S>, now_ms: u64) -> Result<FromMate> {
         // An heir would fetch everything again.
         if !self.is_for_heir()
@@ -130,7 +115,7 @@ impl Supplier {
         let mut shelves = Vec::new();
         // Half at most, so that steady uploads cannot keep a sweep from ending.
         while shelves.len() < MAX_SHELVES / 2
-            && let Some(name) = self.next_grown()
+            && let Some(name) = self.grown.take()
         {
             shelves.extend(archive.shelf(&name)?.map(|shelf| (name, shelf.summary)));
         }

@@ -31,6 +31,8 @@ const CACHE_BYTES: u64 = 32 << 20;
 /// Their product is the least size of the first level, all of which each compaction rewrites.
 const TABLE_BYTES: u64 = 8 << 20;
 const SAVES_TO_COMPACT: u8 = 10;
+/// In a batch, for the lengths of a usual row.
+const ROW_OVERHEAD_BYTES: usize = 4;
 /// Less dead space than this is not worth a rewrite.
 const NEGLIGIBLE_BYTES: u64 = 1 << 20;
 
@@ -199,7 +201,10 @@ impl Store for DiskStore {
         let unsaved_bytes = self.table_bytes() / STORED_PER_UNSAVED_BYTE;
         self.opened()?
             .save_early_at(unsaved_bytes.clamp(UNSAVED_BYTES.0, UNSAVED_BYTES.1) as usize);
-        let mut batch = Batch::default();
+        let row_bytes = |(key, value): (&Vec<u8>, &Option<Vec<u8>>)| {
+            ROW_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Vec::len)
+        };
+        let mut batch = Batch::with_capacity(writes.iter().map(row_bytes).sum());
         writes.iter().for_each(|(key, change)| batch.push((key, change.as_deref())));
         Ok(self.opened()?.write(&batch, true)?)
     }
