@@ -29,6 +29,8 @@ SHAPES = {
     "storm": Shape(4, 8, 900, 388, 2400, "--merchants 1 --merchant-share 0.1"),
     # Each link to a tower has the full storm's traffic, so it has as few messages in a packet.
     "mesh": Shape(12, 16, 660, 285, 1760, "--replicas 1 --merchants 1 --merchant-share 0.1"),
+    # The same for the steady load.
+    "calm-mesh": Shape(12, 16, 240, 45, 1200, "--replicas 1 --merchants 1"),
     "hot600": Shape(1, 4, 600, 111, 1200, "--merchants 30"),
     "hot1500": Shape(1, 4, 1500, 278, 3000, "--merchants 30"),
     "hot2500": Shape(1, 4, 2500, 463, 5000, "--merchants 50"),

@@ -1,6 +1,6 @@
 //! What all towers together are sent, read and write.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use tallyfern_sim::{Action, Frame, Party, World};
@@ -9,6 +9,8 @@ use tallyfern_wire::tower::ToTower;
 
 use crate::assert_within_limits;
 use crate::traffic::Traffic;
+
+thread_local!(static ALLOCATIONS: Cell<u64> = const { Cell::new(0) });
 
 #[derive(Default)]
 struct Sent {
@@ -51,6 +53,9 @@ fn towers_do_no_more_for_a_payment_than_their_best_so_far() {
         counter.borrow_mut().count(frame);
         Action::Pass
     });
+    traffic.world.env.around_towers = |step| {
+        ALLOCATIONS.set(ALLOCATIONS.get() + allocation_counter::measure(step).count_total);
+    };
     let figures: [fn(StoreUse) -> u64; 3] = [|it| it.reads, |it| it.rows, |it| it.bytes];
     let before = figures.map(|it| store_use(&traffic.world, it));
     let payments = traffic.play_round() + traffic.play_round();
@@ -68,6 +73,7 @@ fn towers_do_no_more_for_a_payment_than_their_best_so_far() {
             ("reads of towers' stores", reads, 19.5),
             ("rows that towers write", rows, 72.0),
             ("bytes that towers write", bytes, 17_900.0),
+            ("allocations of towers for their inputs", ALLOCATIONS.get(), 510.0),
         ],
     );
 }
