@@ -35,6 +35,13 @@ impl Settings {
         self.directory.group(self.group()).filter(|tower| tower.id != self.id)
     }
 
+    /// The first byte of the name at which it begins to list all that it has. Each tower of a group
+    /// begins elsewhere, so one that lacks much gets each record from one mate, and not from all.
+    pub(crate) fn sweep_start(&self) -> u8 {
+        let place = self.mates().filter(|mate| mate.id < self.id).count();
+        (place * 256 / (self.mates().count() + 1)) as u8
+    }
+
     pub(crate) fn group(&self) -> GroupId {
         self.directory.tower(self.id).expect("the config was checked").group
     }

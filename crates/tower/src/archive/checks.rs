@@ -77,7 +77,7 @@ impl<S: Store> Archive<S> {
         if self.checks.wanted.len() < MAX_REQUEST_ITEMS
             && let Some(after) = self.checks.survey
         {
-            let names = self.shelves_after(after).take(MAX_REQUEST_ITEMS).map(|it| Ok(it?.0));
+            let names = self.shelves_after(after, 0).take(MAX_REQUEST_ITEMS).map(|it| Ok(it?.0));
             let names: Vec<_> = names.collect::<Result<_>>()?;
             self.checks.survey = names.last().map(|&last| Some(last));
             names.iter().try_for_each(|name| self.check_funding(&name.tag).map(drop))?;

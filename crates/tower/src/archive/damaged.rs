@@ -182,8 +182,7 @@ impl<S: Store> Damaged<S> {
         taker: &impl Taker,
         mut visit: impl FnMut(ShelfName, Shelf) -> Option<()>,
     ) -> Option<()> {
-        let mut sections =
-            keys::SECTIONS.into_iter().filter_map(|it| keys::shelves_after(it, None));
+        let mut sections = keys::SECTIONS.into_iter().map(keys::section);
         sections.try_for_each(|section| {
             self.each_row(taker, section, |key, row| {
                 let shelf = keys::shelf_name(key).and_then(|it| Ok((it, decode_shelf(&it, row)?)));

@@ -81,8 +81,9 @@ impl<S: Store> Archive<S> {
     pub fn diaries_after(
         &self,
         key: Option<DiaryName>,
+        start: u8,
     ) -> impl Iterator<Item = Result<(DiaryName, Diary)>> {
-        self.diaries_in(keys::diaries_after(key))
+        keys::diaries_after(key, start).into_iter().flat_map(|keys| self.diaries_in(keys))
     }
 
     pub(super) fn diaries_in(

@@ -79,10 +79,28 @@ pub(super) fn shelves_of(section: u8, tag: &Tag) -> Range<Vec<u8>> {
     prefix.clone()..end_of(&prefix)
 }
 
-/// `None` if the whole section comes before `name`.
-pub(crate) fn shelves_after(section: u8, name: Option<&ShelfName>) -> Option<Range<Vec<u8>>> {
-    let after = name.map(|name| [shelf(name), vec![0]].concat()).unwrap_or_default();
-    Some(after.max(vec![section])..end_of(&[section])).filter(|keys| keys.start < keys.end)
+pub(super) fn section(prefix: u8) -> Range<Vec<u8>> {
+    vec![prefix]..end_of(&[prefix])
+}
+
+/// A section from the keys whose next byte is `start`, and then its beginning.
+fn round_from(prefix: u8, start: u8) -> [Range<Vec<u8>>; 2] {
+    [vec![prefix, start]..end_of(&[prefix]), vec![prefix]..vec![prefix, start]]
+}
+
+/// What is left of `stretches` after the key `last`.
+fn after(mut stretches: Vec<Range<Vec<u8>>>, last: Option<Vec<u8>>) -> Vec<Range<Vec<u8>>> {
+    if let Some(last) = last {
+        stretches.drain(..stretches.iter().position(|it| it.contains(&last)).unwrap_or(0));
+        stretches[0].start = [last, vec![0]].concat();
+    }
+    stretches
+}
+
+/// Section by section, and in each from the tags that begin with `start`.
+pub(super) fn shelves_after(name: Option<ShelfName>, start: u8) -> Vec<Range<Vec<u8>>> {
+    let stretches = SECTIONS.into_iter().flat_map(|it| round_from(it, start));
+    after(stretches.collect(), name.as_ref().map(shelf))
 }
 
 pub(super) fn shelf_name(key: &[u8]) -> Result<ShelfName> {
@@ -182,8 +200,8 @@ pub(super) fn diary(key: &DiaryName) -> Vec<u8> {
     [&[DIARY][..], &key.0].concat()
 }
 
-pub(super) fn diaries_after(key: Option<DiaryName>) -> Range<Vec<u8>> {
-    key.map_or(vec![DIARY], |key| [diary(&key), vec![0]].concat())..end_of(&[DIARY])
+pub(super) fn diaries_after(key: Option<DiaryName>, start: u8) -> Vec<Range<Vec<u8>>> {
+    after(round_from(DIARY, start).into(), key.as_ref().map(diary))
 }
 
 pub(super) fn diaries_named(half: HalfName) -> Range<Vec<u8>> {

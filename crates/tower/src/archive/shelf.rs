@@ -173,9 +173,9 @@ impl<S: Store> Archive<S> {
     pub fn shelves_after(
         &self,
         name: Option<ShelfName>,
+        start: u8,
     ) -> impl Iterator<Item = Result<(ShelfName, Shelf)>> {
-        let after = move |section| keys::shelves_after(section, name.as_ref());
-        keys::SECTIONS.into_iter().filter_map(after).flat_map(|keys| self.shelves_in(keys))
+        keys::shelves_after(name, start).into_iter().flat_map(|keys| self.shelves_in(keys))
     }
 
     /// An empty shelf, which exists only once it is saved.

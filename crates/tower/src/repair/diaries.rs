@@ -41,13 +41,13 @@ impl DiarySupplier {
     }
 
     /// `None` if there is nothing to list.
-    pub fn list<S: Store>(&mut self, archive: &Archive<S>) -> Result<Option<FromMate>> {
+    pub fn list<S: Store>(&mut self, archive: &Archive<S>, start: u8) -> Result<Option<FromMate>> {
         let mut listed = Vec::new();
         for key in std::iter::from_fn(|| self.grown.take()).take(MAX_SHELVES / 2) {
             listed.extend(archive.listed_contents(&key)?.map(|it| (key, it.into_owned())));
         }
         if let Some(last) = self.sweep {
-            for entry in archive.diaries_after(last).take(MAX_SHELVES - listed.len()) {
+            for entry in archive.diaries_after(last, start).take(MAX_SHELVES - listed.len()) {
                 listed.push(entry.map(|(key, it)| (key, it.contents))?);
             }
             self.sweep = listed.get(MAX_SHELVES - 1).map(|(key, _)| Some(*key));

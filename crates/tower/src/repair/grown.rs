@@ -2,6 +2,9 @@
 
 use crate::archive::CACHED_CHANNELS;
 
+/// For a round at the peak. A longer one gives its memory back.
+const KEPT_ROOM: usize = 2048;
+
 /// Each upload is noted for each mate, so that only appends. Repeats go when a round of listing begins.
 pub(super) struct Grown<K> {
     /// What is left of this round. It goes first, so that none that keep growing can hide the others.
@@ -41,8 +44,9 @@ impl<K: Ord> Grown<K> {
     pub fn take(&mut self) -> Option<K> {
         if self.round.is_empty() {
             self.drop_repeats();
-            self.round = std::mem::take(&mut self.later);
-            self.round.reverse();
+            self.later.reverse();
+            self.round.shrink_to(KEPT_ROOM);
+            std::mem::swap(&mut self.round, &mut self.later);
         }
         self.round.pop()
     }

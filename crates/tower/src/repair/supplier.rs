@@ -14,6 +14,8 @@ const SWEEP_INTERVAL_MS: u64 = 60 * 60 * 1000;
 
 pub(crate) struct Supplier {
     sweep: Sweep,
+    /// The first byte of the name at which each sweep begins.
+    start: u8,
     /// `None` for an heir.
     mate: Option<TowerId>,
     grown: Grown<ShelfName>,
@@ -28,9 +30,10 @@ enum Sweep {
 }
 
 impl Supplier {
-    pub fn for_heir() -> Self {
+    pub fn for_heir(start: u8) -> Self {
         Self {
             sweep: Sweep::After(None),
+            start,
             mate: None,
             grown: Grown::new(),
             diaries: DiarySupplier::new(),
@@ -38,8 +41,8 @@ impl Supplier {
         }
     }
 
-    pub fn for_mate(mate: TowerId) -> Self {
-        Self { mate: Some(mate), ..Self::for_heir() }
+    pub fn for_mate(mate: TowerId, start: u8) -> Self {
+        Self { mate: Some(mate), ..Self::for_heir(start) }
     }
 
     pub fn mate(&self) -> Option<TowerId> {
@@ -107,7 +110,7 @@ impl Supplier {
             (self.sweep, self.diaries) = (Sweep::After(None), DiarySupplier::new());
         }
         if !std::mem::take(&mut self.has_listed_diaries_last)
-            && let Some(diaries) = self.diaries.list(archive)?
+            && let Some(diaries) = self.diaries.list(archive, self.start)?
         {
             self.has_listed_diaries_last = true;
             return Ok(diaries);
@@ -121,7 +124,7 @@ impl Supplier {
         }
         let mut more = shelves.len() == MAX_SHELVES / 2;
         if let Sweep::After(last) = self.sweep {
-            for entry in archive.shelves_after(last).take(MAX_SHELVES - shelves.len()) {
+            for entry in archive.shelves_after(last, self.start).take(MAX_SHELVES - shelves.len()) {
                 shelves.push(entry.map(|(name, shelf)| (name, shelf.summary))?);
             }
             self.sweep = match shelves.get(MAX_SHELVES - 1) {
@@ -167,7 +170,7 @@ mod tests {
     #[test]
     fn shelves_that_keep_growing_do_not_hide_anothers_growth() {
         let mut archive = Archive::open(MemoryStore::default(), Quotas::UNLIMITED).unwrap();
-        let mut supplier = Supplier::for_mate(TowerId(1));
+        let mut supplier = Supplier::for_mate(TowerId(1), 0);
         supplier.list(&mut archive, 0).unwrap();
         let name =
             |tag| ShelfName { tag: Tag([tag; 16]), writer: Writer::Stamp(VerifyKey([0; 32])) };

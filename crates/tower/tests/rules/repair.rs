@@ -46,6 +46,23 @@ fn an_empty_or_old_disk_refills_and_then_punishes_alone() {
 }
 
 #[test]
+fn an_empty_tower_gets_each_record_from_about_one_of_its_three_mates() {
+    const CHANNELS: usize = 2048;
+    let (mut rig, record) = (Rig::new(4), Record { bytes: vec![7; 1000], ..junk(0) });
+    (0..CHANNELS).for_each(|channel| upload(&mut rig, 0, channel, std::slice::from_ref(&record)));
+    rig.mine(2);
+    for tower in [3, 1] {
+        rig.kill(tower);
+        (rig.nodes[tower].store, rig.bytes_between_towers) = (MemoryStore::default(), 0);
+        rig.start(tower);
+        assert_eq!(rig.records(tower), CHANNELS as u64);
+        // With the lists, and the stamp and the ticket of each.
+        let each = rig.bytes_between_towers / CHANNELS;
+        assert!(each < 2 * record.bytes.len(), "{each} bytes for each record");
+    }
+}
+
+#[test]
 fn a_refill_slows_to_a_trickle_while_the_store_lags_and_uploads_go_on() {
     let mut rig = Rig::new(2);
     rig.kill(1);
