@@ -213,6 +213,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [8130](8130-an-interrupted-claim.md) An interrupted claim
 - [9042](9042-three-words-ahead-of-their-commits.md) Three words ahead of their commits
 - [9102](9102-signing-beside-the-logic.md) Signing beside the logic
+- [9340](9340-offers-are-risked-once.md) Offers are risked once
 
 ## Closes and the chain
 
@@ -280,7 +281,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [2461](2461-a-middle-rung-for-revoked-locks.md) A middle rung for revoked claim locks
 - [2462](2462-ten-seeds-that-cycle-a-commitment.md) Ten seeds that cycle a commitment
 - [5310](5310-a-guest-of-0-7-0-bid-without-end.md) A guest of 0.7.0 bid without end
-- [5504](5504-a-busy-payer-never-left-a-draining-relay.md) A busy payer never leaves a draining relay
+- [5504](5504-a-busy-payer-never-left-a-draining-relay.md) A busy payer never leaves a draining relay (**partly overturned** by [9421](9421-where-new-phones-go.md))
 - [5608](5608-an-undone-withdrawal-stayed-withdrawn.md) An undone withdrawal stayed withdrawn
 - [6702](6702-a-relay-burnt-holds-whose-preimages-came-late.md) A relay burnt holds whose preimages came late
 - [7101](7101-a-late-claim-put-a-refund-off.md) A late claim in a timely commitment put a refund off
@@ -448,6 +449,8 @@ by their words, so one that has several subjects stands under only one of them.
 - [9072](9072-a-grant-goes-out-once.md) A grant goes out once
 - [9073](9073-fewer-packets-to-towers.md) Fewer packets to towers gained nothing
 - [9130](9130-a-wait-after-saved.md) A wait after *saved*, and a warning beside "All is well"
+- [9164](9164-towers-that-start-near-the-tip.md) Towers that start near the tip
+- [9382](9382-a-towers-flat-profile.md) What is left of a tower's cost
 
 ## Restores and diaries
 
@@ -769,6 +772,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9132](9132-business-in-order-of-arrival.md) Business in order of arrival
 - [9191](9191-the-payee-asks-for-time.md) The payee asks for time
 - [9192](9192-a-registrar-that-phones-ask.md) A registrar that phones ask
+- [9440](9440-passes-that-no-phone-carries.md) Passes that no phone carries
 
 ## Trunks and funds
 
@@ -871,6 +875,8 @@ by their words, so one that has several subjects stands under only one of them.
 - [8041](8041-a-cap-on-trunk-timeouts.md) A cap on trunk locks that time out together
 - [8160](8160-coins-for-all-that-is-saved.md) Coins for all that is saved
 - [8165](8165-what-the-cover-costs.md) What the cover costs
+- [9383](9383-no-fundings-for-towers.md) Towers are sent no fundings
+- [9441](9441-a-code-that-needs-no-coverage.md) A code that needs no coverage
 
 ## Replication and storage
 
@@ -951,7 +957,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [2481](2481-detours.md) Detours in place of the lookouts
 - [2500](2500-a-chain-of-three-replicas.md) A chain of three replicas
 - [2600](2600-a-check-of-the-chains-replicas.md) An independent check of the chain's replicas, leaders and keys
-- [2663](2663-receipts-for-ninety-days.md) Receipts for ninety days
+- [2663](2663-receipts-for-ninety-days.md) Receipts for ninety days (**partly overturned** by [9422](9422-receipts-at-full-rate.md))
 - [2901](2901-logging-what-is-new.md) Logging what is new
 - [3020](3020-stored-indexes.md) A takeover reads only what is under way
 - [3090](3090-a-review-of-deltas.md) A review of deltas, and a hand-over that never ended
@@ -993,6 +999,10 @@ by their words, so one that has several subjects stands under only one of them.
 - [9101](9101-a-leaders-tables-and-tweaks.md) A leader's tables and tweaks
 - [9131](9131-what-a-lost-site-cost.md) What a lost site cost
 - [9160](9160-three-wrong-answers.md) Three wrong answers: a relay that was given up, missing advice, and small groups
+- [9162](9162-four-replicas.md) Four replicas on four sites
+- [9163](9163-moving-recovering-and-far-leaders.md) Moving a replica, going on from one disk, and far leaders
+- [9420](9420-checking-four-replicas.md) Checking four replicas and the towers' late start
+- [9422](9422-receipts-at-full-rate.md) Receipts at full rate
 
 ## Links
 
@@ -1044,9 +1054,10 @@ by their words, so one that has several subjects stands under only one of them.
 - [4547](4547-a-sync-that-stays-trusted-a-dead-link.md) A short sync that stays trusted a daemon's dead link
 - [5901](5901-an-expected-failure-that-could-pass.md) An expected failure could pass by luck
 - [6003](6003-a-direct-claim-jammed-a-narrow-link.md) A direct claim jammed a narrow link
-- [9002](9002-a-long-hello-on-a-narrow-link.md) A long hello on a link that has become narrow
+- [9002](9002-a-long-hello-on-a-narrow-link.md) A long hello on a link that has become narrow (**overturned** by [9340](9340-offers-are-risked-once.md))
 - [9041](9041-a-long-hello.md) A long hello that nothing waits for (**partly overturned** by [9002](9002-a-long-hello-on-a-narrow-link.md))
 - [9133](9133-a-line-at-the-port.md) A line at the port did not drain a jam
+- [9380](9380-packets-are-not-the-cost.md) Packets are not what the mesh costs
 
 ## Speed and load
 
@@ -1150,6 +1161,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [8002](8002-signs-that-were-seen.md) `status` and the dashboard say only what they have seen
 - [9000](9000-code-for-old-programs.md) The code that only served old programs
 - [9161](9161-a-directory-that-changes-live.md) A directory that changes while the nodes run
+- [9421](9421-where-new-phones-go.md) Where new phones go, and a payer that never left
 
 ## Upgrades and formats
 
