@@ -2,17 +2,19 @@
 
 use std::time::Duration;
 
+use tallyfern_wallet::ShownContact;
 use tallyfern_wallet::phone::Error;
-use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::number::Number;
 use tallyfern_wire::request::PaymentRequest;
 
 use crate::error::WalletError;
 use crate::wallet::Wallet;
 
+type Contact = ShownContact;
+
 /// Whose a phone number or a till number was when the registrar was asked.
-#[derive(uniffi::Record)]
-pub struct Contact {
+#[uniffi::remote(Record)]
+struct Contact {
     /// With its country's code, unless it is a till's.
     number: String,
     /// Show it before the user confirms a payment.
@@ -23,15 +25,6 @@ pub struct Contact {
     is_outdated: bool,
     /// For `pay`, `pay_from_purse` and `save_contact`.
     request: String,
-}
-
-impl Contact {
-    fn of(invoice: Invoice, is_outdated: bool) -> Self {
-        let listing = invoice.listing().expect("it was found under a number");
-        let (number, name) = (listing.number().to_string(), listing.name().to_string());
-        let (checked_ms, request) = (listing.at_ms(), PaymentRequest::from(invoice).to_string());
-        Self { number, name, checked_ms, is_outdated, request }
-    }
 }
 
 /// Whether a user's text is meant for `look_up`, and is no request.
@@ -57,7 +50,7 @@ impl Wallet {
         let asking = payees.look_up(Duration::from_millis(budget_ms.into()));
         self.wait_apart(asking)?.map_err(Error::from)?;
         self.change(|phone| phone.note_lookups(&payees))?;
-        Ok(Contact::of(payees.invoice(&number).map_err(Error::from)?, false))
+        Ok(Contact::of(payees.invoice(&number).map_err(Error::from)?))
     }
 
     /// `request` is from `look_up`. If the number changes hands later, payments to it are refused
@@ -75,11 +68,11 @@ impl Wallet {
     /// It needs no coverage.
     fn contact(&self, number: String) -> Result<Option<Contact>, WalletError> {
         let (number, wallet) = (self.number(&number)?, self.reader()?.wallet()?);
-        Ok(wallet.contact(number).map(|it| Contact::of(it.invoice(), it.is_outdated())))
+        Ok(wallet.contact(number).map(|it| it.shown()))
     }
 
     fn contacts(&self) -> Result<Vec<Contact>, WalletError> {
         let wallet = self.reader()?.wallet()?;
-        Ok(wallet.contacts().map(|it| Contact::of(it.invoice(), it.is_outdated())).collect())
+        Ok(wallet.contacts().map(|it| it.shown()).collect())
     }
 }

@@ -103,7 +103,7 @@ mod wallet;
 pub use config::Setup;
 pub use invariants::Broken;
 pub use io::*;
-pub use parts::contacts::Contact;
+pub use parts::contacts::{Contact, ShownContact};
 pub use parts::link::waking::{WakeToken, WakeTokenTooLong};
 pub use parts::profile::Profile;
 pub use records::accepted::{AcceptError, Accepted};

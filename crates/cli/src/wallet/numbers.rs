@@ -5,10 +5,9 @@ use std::fmt;
 use anyhow::anyhow;
 use clap::{Args, Subcommand};
 use serde::Serialize;
-use tallyfern_wallet::LookupError;
 use tallyfern_wallet::phone::{LOOKUP_WAIT, Payees, Store};
+use tallyfern_wallet::{LookupError, ShownContact};
 use tallyfern_wire::invoice::Invoice;
-use tallyfern_wire::name::Name;
 use tallyfern_wire::number::Number;
 use tallyfern_wire::request::PaymentRequest;
 
@@ -51,24 +50,15 @@ pub enum NumberLine {
 #[derive(Serialize)]
 pub struct Found {
     number: String,
-    name: Name,
+    name: String,
     checked: String,
     is_outdated: bool,
     request: String,
 }
 
-impl Found {
-    fn of(invoice: Invoice, is_outdated: bool) -> Self {
-        let listing = invoice.listing().expect("it was found under a number");
-        let (number, name) = (listing.number().to_string(), listing.name().clone());
-        let checked = history::time(listing.at_ms());
-        Self {
-            number,
-            name,
-            checked,
-            is_outdated,
-            request: PaymentRequest::from(invoice).to_string(),
-        }
+impl From<ShownContact> for Found {
+    fn from(ShownContact { number, name, checked_ms, is_outdated, request }: ShownContact) -> Self {
+        Self { number, name, checked: history::time(checked_ms), is_outdated, request }
     }
 }
 
@@ -108,14 +98,14 @@ pub async fn show(mut online: Online<'_>, asked: &OneNumber) -> anyhow::Result<(
     if let Err(change) = online.phone.wallet().check_listing(&invoice) {
         online.printer.warn(format_args!("warning: {change}"));
     }
-    online.printer.line(&Line::Number(NumberLine::Number(Found::of(invoice, false))));
+    online.printer.line(&Line::Number(NumberLine::Number(ShownContact::of(invoice).into())));
     Ok(())
 }
 
 pub async fn add(mut online: Online<'_>, asked: &OneNumber) -> anyhow::Result<()> {
     let invoice = find(&mut online, asked).await?;
     online.phone.save_contact(&invoice)?;
-    online.printer.line(&Line::Number(NumberLine::Contact(Found::of(invoice, false))));
+    online.printer.line(&Line::Number(NumberLine::Contact(ShownContact::of(invoice).into())));
     Ok(())
 }
 
@@ -129,7 +119,7 @@ pub fn remove(mut online: Online<'_>, asked: &OneNumber) -> anyhow::Result<()> {
 pub fn list(store: &Store, printer: &Printer) -> anyhow::Result<()> {
     let wallet = store.wallet()?;
     for it in wallet.contacts() {
-        printer.line(&Line::Number(NumberLine::Contact(Found::of(it.invoice(), it.is_outdated()))));
+        printer.line(&Line::Number(NumberLine::Contact(it.shown().into())));
     }
     if wallet.contacts().next().is_none() && !printer.is_json() {
         printer.text("No contacts.");

@@ -6,11 +6,10 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
-use tallyfern_wallet::LookupError;
 use tallyfern_wallet::phone::{Error, LOOKUP_WAIT, Payees};
+use tallyfern_wallet::{LookupError, ShownContact};
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::number::Number;
-use tallyfern_wire::request::PaymentRequest;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -65,18 +64,9 @@ struct Contact {
     request: String,
 }
 
-impl Contact {
-    fn of(invoice: Invoice, is_outdated: bool) -> Self {
-        let listing = invoice.listing().expect("it was found under a number");
-        let (number, name) = (listing.number().to_string(), listing.name().to_string());
-        let checked = Time::from_unix_ms(listing.at_ms());
-        Self {
-            number,
-            name,
-            checked,
-            is_outdated,
-            request: PaymentRequest::from(invoice).to_string(),
-        }
+impl From<ShownContact> for Contact {
+    fn from(ShownContact { number, name, checked_ms, is_outdated, request }: ShownContact) -> Self {
+        Self { number, name, checked: Time::from_unix_ms(checked_ms), is_outdated, request }
     }
 }
 
@@ -104,7 +94,7 @@ async fn get_number(
     Path(Typed { number }): Path<Typed>,
 ) -> Result<Json<Contact>, Refusal> {
     token.needs_any(&[Spend])?;
-    Ok(Json(Contact::of(find(&desk, number).await?, false)))
+    Ok(Json(ShownContact::of(find(&desk, number).await?).into()))
 }
 
 /// Save a number with its present owner
@@ -121,7 +111,7 @@ async fn put_contact(
     let invoice = find(&desk, number).await?;
     let save =
         desk.with_phone(move |_, phone| Ok(phone.save_contact(&invoice).map(|()| invoice)?));
-    Ok(Json(Contact::of(save.await?, false)))
+    Ok(Json(ShownContact::of(save.await?).into()))
 }
 
 /// Forget a contact
@@ -152,12 +142,7 @@ async fn list_contacts(
     Extension(token): Extension<Token>,
 ) -> Result<Json<Contacts>, Refusal> {
     token.needs_any(&[Read, Spend])?;
-    let list = desk.read(|_, store| {
-        Ok(store
-            .wallet()?
-            .contacts()
-            .map(|it| Contact::of(it.invoice(), it.is_outdated()))
-            .collect())
-    });
+    let list =
+        desk.read(|_, store| Ok(store.wallet()?.contacts().map(|it| it.shown().into()).collect()));
     Ok(Json(Contacts { contacts: list.await? }))
 }

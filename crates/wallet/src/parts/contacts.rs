@@ -7,6 +7,7 @@ use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::number::Number;
 use tallyfern_wire::registrar::{Listed, Listing};
+use tallyfern_wire::request::PaymentRequest;
 
 use crate::parts::stored::Stored;
 use crate::records::lookup::MAX_CONTACTS;
@@ -16,6 +17,25 @@ pub struct Contact {
     listed: Listed,
     payment_key: DhPublic,
     is_outdated: bool,
+}
+
+/// Whose a number was when the registrar was asked, as every interface shows it.
+pub struct ShownContact {
+    pub number: String,
+    pub name: String,
+    pub checked_ms: u64,
+    pub is_outdated: bool,
+    pub request: String,
+}
+
+impl ShownContact {
+    /// `invoice` must have been found under a number.
+    pub fn of(invoice: Invoice) -> Self {
+        let listing = invoice.listing().expect("it was found under a number");
+        let (number, name) = (listing.number().to_string(), listing.name().to_string());
+        let (checked_ms, request) = (listing.at_ms(), PaymentRequest::from(invoice).to_string());
+        Self { number, name, checked_ms, is_outdated: false, request }
+    }
 }
 
 impl Contact {
@@ -31,6 +51,10 @@ impl Contact {
 
     pub fn invoice(&self) -> Invoice {
         self.listed.open().expect("it was checked before it was saved")
+    }
+
+    pub fn shown(&self) -> ShownContact {
+        ShownContact { is_outdated: self.is_outdated, ..ShownContact::of(self.invoice()) }
     }
 
     /// The number has been seen with another wallet or none, so it is not paid until it is saved again.
