@@ -22,3 +22,12 @@ A payment is counted in `Payments::add` and taken back where it ends undelivered
 Her wallet keeps what she accepts within her limit, her relay keeps letters within it, and the two together cannot pass twice the limit. After a suspension she has a day from when she was told.
 
 **A deposit over the limit must not block a top-up,** as both ride in one splice. So the wallet leaves out the coins that do not fit. It is told of its waiting letters only with a refusal: in the greeting they would count twice a moment later, and keep a fitting coin out.
+
+**A scripted test found a race.** Two openings at once, at two relays, each passed with a full balance: the first relay had said "nothing here" while its offer was still unsigned. A relay that loses a wallet now ends such a session.
+
+**A letter's kind is decided before its key is filled in.** At first any notice with a key counted as following its payee, and was exempt. A busy leader opens notices ahead and supplies that key too, so under load no letter would have been judged.
+
+**Measured** with a debug build on a busy machine, with passes turned on from outside as the script began, and limits that nobody reached.
+- Under faults: 200 phones on three relays for 70 s, with every kind of fault but partitions, and the registrar killed every 20 s. All 200 got a pass, 706 payments were delivered, and the audit was clean. That was one run.
+- CPU, by `cpu_per_payment.py` on the shape `steady`, without the registrar's own: 1.5% more (0.7% and 2.4%) than a network that took the same new directory with passes off.
+  Against one whose directory did not change, it was 2.6% more (3.0% and 2.2%), and the towers, which know no pass, rose most. The method is good to 3%, so it neither shows nor refutes the bound of 2%. The median wait to be paid differed by 2 ms at most.
