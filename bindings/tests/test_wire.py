@@ -199,7 +199,7 @@ def test_a_live_relay_greets_this_client_and_answers_its_ping(directory: Path) -
                 found.append(read("ToPhone", frame))
             return found
 
-        hello = dict.fromkeys(TYPES["Hello"][1]) | {"has_signed_next": False, "restore": False}
+        hello = dict.fromkeys(TYPES["Hello"][1]) | {"signed_ahead": 0, "restore": False}
         hello |= {"attempt": 1, "directory": 0, "lookups": [], "offers": [], "features": 1 << 30}
         hello = enc("Hello", hello | {"lacks_offers": False}) + b"a later field"
         link.sendall(b"TF\x08\1" + prefixed(noise.write_message(hello), 2))

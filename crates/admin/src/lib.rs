@@ -53,8 +53,8 @@ pub use search::Findings;
 pub use server::{Config, Server, Source, explain_foreign_disk, serve};
 pub use settling::Patience;
 pub use status::{
-    ChainStatus, Disk, EXPIRY_BANDS, Endings, HeldBand, LeaderStatus, Liquidity, Peer, RelayStatus,
-    Remains, Role, Shortage, Status, Tally, TowerStatus, Waiting,
+    ChainStatus, Claims, Disk, EXPIRY_BANDS, Endings, HeldBand, LeaderStatus, Liquidity, Peer,
+    RelayStatus, Remains, Role, Shortage, Status, Tally, TowerStatus, Waiting,
 };
 pub use usage::Usage;
 pub use waits::{Culprit, Holdup, Holdups, Load, Slowest, Traffic, Wait};

@@ -185,6 +185,13 @@ impl Page<'_> {
                 leader.refunded_in_doubt.count,
             ),
             ("wakes_unpaid", "Phones that left before they had everything.", leader.wakes_unpaid),
+            (
+                "claims_short",
+                "Batches of claim locks that saved a round trip.",
+                leader.claims.short,
+            ),
+            ("claims_long", "Those that did not.", leader.claims.long),
+            ("claims_missed", "Blank drafts whose locks did not all come.", leader.claims.missed),
         ] {
             self.metric(name, help, MetricType::Counter)?
                 .encode_counter::<NoLabelSet, _, u64>(&value, None)?;

@@ -256,6 +256,8 @@ pub struct LeaderStatus {
     pub wake_to_paid: Latencies,
     /// Phones that left, or were cut off, before that.
     pub wakes_unpaid: u64,
+    #[serde(default)]
+    pub claims: Claims,
     /// Each payment's wait, divided into steps.
     #[serde(default)]
     pub traffic: Traffic,
@@ -299,6 +301,17 @@ pub struct LeaderStatus {
     /// Since all its replicas started, no tower or relay has answered whether they are. It serves nobody.
     #[serde(default)]
     pub is_unconfirmed: bool,
+}
+
+/// The batches of claim locks that a leader has offered its payees, by their way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claims {
+    /// Drafted blank and then backed, which saves a round trip.
+    pub short: u64,
+    /// Drafted after their locks upstream.
+    pub long: u64,
+    /// Signed blank. Their payments then take the long way.
+    pub missed: u64,
 }
 
 /// The phones that have long waited for their greeting, or for the payments that they woke to.

@@ -3,15 +3,17 @@
 //! Only the host proposes, and a proposal stands until it completes. So updates never collide,
 //! and no signed state is ever abandoned (R10).
 
+mod blanks;
 mod drafts;
 
+use std::borrow::Cow;
 use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::channel::{
     Changes, ExitSignatures, Presigned, Revocation, Side, Sides, SplitSignatures, Step,
 };
-use tallyfern_wire::crypto::{Secret, Verifier};
+use tallyfern_wire::crypto::{Secret, Signature, Verifier};
 use tallyfern_wire::peer::Revoked;
 use tallyfern_wire::{RevocationHash, RevocationSecret, StateNumber, upgrade};
 
@@ -37,6 +39,10 @@ pub struct Channel {
     /// On a phone, if the channel has a bell.
     #[serde(with = "upgrade::added")]
     pub(crate) their_exit: Option<Box<ExitSignatures>>,
+    /// On the host: the last state for which a draft has had successes. They outlast its withdrawal.
+    /// `None` while that is not known.
+    #[serde(with = "upgrade::added_since_0_8")]
+    last_backed_draft: Option<StateNumber>,
     #[serde(skip)]
     their_key: Memo<(), Verifier, 1>,
 }
@@ -45,6 +51,9 @@ pub struct Channel {
 struct Pending {
     changes: Changes,
     next: LiveState,
+    /// On the host: it was drafted blank, so its successes go with the commitment.
+    #[serde(with = "upgrade::added_since_0_8")]
+    is_backed_late: bool,
     #[serde(skip)]
     digests: OnceLock<Digests>,
 }
@@ -63,6 +72,8 @@ pub struct Completed {
     /// The state before, and the secret with which the other side revoked it.
     pub revoked: State,
     pub secret: RevocationSecret,
+    /// No payment rested on that state's claim locks.
+    pub was_blank: bool,
 }
 
 /// The costly part of taking a step, which [`Channel::examine`] can do on any thread.
@@ -88,9 +99,9 @@ pub struct SignedPlan {
     step: Step,
 }
 
-/// The last complete state, whether the next has their splits and their commitment, and the draft.
-/// A signed state number has one content (R10), so this tells whether a channel has moved.
-type Position = (StateNumber, Option<(bool, bool)>, Option<Changes>);
+/// The last complete state, whether the next has their splits and their commitment, and the draft
+/// with whether it is blank. A signed state number has one content (R10), so this tells whether a channel has moved.
+type Position = (StateNumber, Option<(bool, bool)>, Option<(Changes, bool)>);
 
 /// How far this side may go with its parts of an update.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -102,8 +113,23 @@ enum Turn {
 }
 
 impl Pending {
-    fn digests(&self, terms: &Terms) -> &Digests {
-        self.digests.get_or_init(|| Digests::new(terms, &self.next.state))
+    /// Every signature is made and checked by these, so none can open a blank lock.
+    fn digests(&self, terms: &Terms) -> Cow<'_, Digests> {
+        let all = self.digests.get_or_init(|| Digests::new(terms, &self.next.state));
+        if self.next.is_blank { Cow::Owned(all.clone().blank()) } else { Cow::Borrowed(all) }
+    }
+
+    /// On the guest. An empty list leaves a blank state so.
+    fn take_successes(
+        &mut self,
+        terms: &Terms,
+        host: Verifier,
+        given: &[Signature],
+    ) -> Result<(), Violation> {
+        self.next.is_blank &= given.is_empty();
+        self.digests(terms).check_successes(host, given)?;
+        self.next.their_successes = given.to_vec();
+        Ok(())
     }
 
     fn turn(&self, terms: &Terms) -> Turn {
@@ -136,6 +162,7 @@ impl Channel {
             their_secrets,
             their_next_hash,
             their_exit: None,
+            last_backed_draft: Some(0),
             their_key,
         }
     }
@@ -197,7 +224,7 @@ impl Channel {
 
     /// The last of the live states.
     pub fn newest_state(&self) -> &State {
-        &self.live_states().last().expect("the current state is live").state
+        &self.newest().state
     }
 
     /// The states that the other side has not revoked, oldest first. A draft's is among them.
@@ -209,6 +236,12 @@ impl Channel {
     /// What leads to each live state after the first.
     pub fn live_changes(&self) -> impl Iterator<Item = &Changes> {
         self.updates.pending().into_iter().chain(self.updates.draft()).map(|update| &update.changes)
+    }
+
+    /// What leads to the live state with this number.
+    pub fn changes_to(&self, state: StateNumber) -> Option<&Changes> {
+        let ahead = state.checked_sub(self.state().number + 1)?;
+        self.live_changes().nth(ahead.try_into().ok()?)
     }
 
     /// The one state that this side can publish: signed by the other, and not revoked by this one.
@@ -348,7 +381,8 @@ impl Channel {
     fn position(&self) -> Position {
         let next = self.updates.pending().map(|pending| &pending.next);
         let parts = next.map(|it| (it.their_splits.is_some(), it.their_commitment.is_some()));
-        (self.state().number, parts, self.draft_changes().cloned())
+        let draft = self.updates.draft().map(|it| (it.changes.clone(), it.next.is_blank));
+        (self.state().number, parts, draft)
     }
 
     fn outcome_of(&self, step: &Step) -> Result<Option<Outcome>, Violation> {
@@ -368,9 +402,10 @@ impl Channel {
             }
             (Updates::None, Some(changes)) if self.side == Side::Guest => {
                 let mut pending = self.begin(changes.clone())?;
-                // The host can publish what the guest signs, so the guest must be able to claim first.
-                pending.digests(&self.terms).check_successes(self.their_key(), &step.successes)?;
-                pending.next.their_successes = step.successes.clone();
+                // The host can publish what the guest signs, so the guest must be able to claim before
+                // it reveals. Successes come no later than the host's commitment.
+                pending.next.is_blank = self.is_blank_draft(step);
+                pending.take_successes(&self.terms, self.their_key(), &step.successes)?;
                 (pending, Turn::Unproposed)
             }
             (Updates::None, _) => {
@@ -386,6 +421,9 @@ impl Channel {
         }
         if let (None, Some(signatures)) = (&pending.next.their_commitment, &step.commitment) {
             require(pending.turn(&self.terms) == Turn::Commitment, "a commitment before splits")?;
+            if self.side == Side::Guest && pending.next.is_blank {
+                pending.take_successes(&self.terms, their_key, &step.successes)?;
+            }
             pending.digests(&self.terms).check_commitment(their_key, self.side, signatures)?;
             pending.next.their_commitment = Some(signatures.clone());
         }
@@ -404,7 +442,9 @@ impl Channel {
             commitment: None,
             revocation: Some(self.revocation_for(state)),
         });
-        let pending = self.updates.pending().into_iter().filter(|_| their_state <= state);
+        let ahead = self.updates.draft().filter(|_| self.side == Side::Guest);
+        let pending = self.updates.pending().into_iter().chain(ahead);
+        let pending = pending.filter(|_| their_state <= state);
         missed
             .into_iter()
             .chain(pending.flat_map(|p| self.parts_after(Turn::Unproposed, p)))
@@ -425,7 +465,7 @@ impl Channel {
         let hashes = Sides::from_fn(|side| if side == self.side { own_hash } else { their_hash });
         let state = before.after(&self.terms, &changes, hashes)?;
         let next = LiveState::unsigned(state);
-        Ok(Box::new(Pending { changes, next, digests: OnceLock::new() }))
+        Ok(Box::new(Pending { changes, next, is_backed_late: false, digests: OnceLock::new() }))
     }
 
     /// This side's parts that have become due since `before`.
@@ -440,11 +480,12 @@ impl Channel {
         let introducing = due(Turn::Splits) && now < Turn::Revocation;
         let (state, proposing) =
             (pending.next.state.number, introducing && self.side == Side::Host);
+        let has_successes = if pending.is_backed_late { due(Turn::Commitment) } else { proposing };
         (before < now).then(|| Step {
             state,
             changes: proposing.then(|| pending.changes.clone()),
             splits: introducing.then(|| digests.sign_splits(key)).flatten(),
-            successes: if proposing { digests.sign_successes(key) } else { Vec::new() },
+            successes: if has_successes { digests.sign_successes(key) } else { Vec::new() },
             commitment: due(Turn::Commitment)
                 .then(|| digests.sign_commitment(key, self.side.other())),
             revocation: due(Turn::Revocation).then(|| self.revocation_for(state)),
@@ -467,12 +508,14 @@ impl Channel {
 
     fn complete(&mut self, pending: Pending, given: Revocation) -> Result<Completed, Violation> {
         require(pending.next.their_commitment.is_some(), "a revocation before a commitment")?;
-        let drafted = self.updates.draft().map(Pending::guests_hash);
+        let drafted = self.updates.draft().map(|it| it.hash_of(self.side.other()));
         require(drafted.is_none_or(|it| it == given.next_hash), "a revocation hash has changed")?;
         self.take_secret(given.secret)?;
         self.their_next_hash = given.next_hash;
-        self.updates.finish();
-        let revoked = std::mem::replace(&mut self.current, pending.next).state;
-        Ok(Completed { changes: pending.changes, revoked, secret: given.secret })
+        self.last_backed_draft = Some(self.last_backed_draft());
+        self.updates.finish(self.side);
+        let LiveState { state: revoked, is_blank: was_blank, .. } =
+            std::mem::replace(&mut self.current, pending.next);
+        Ok(Completed { changes: pending.changes, revoked, secret: given.secret, was_blank })
     }
 }

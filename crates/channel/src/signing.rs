@@ -7,7 +7,7 @@ use tallyfern_wire::channel::{CommitmentSignatures, Side, Sides, SplitSignatures
 use tallyfern_wire::crypto::{SignKey, Signature, Verifier};
 
 use crate::tx::Commitment;
-use crate::{State, Terms, Violation, require};
+use crate::{LiveState, State, Terms, Violation, require};
 
 type Digest = [u8; 32];
 
@@ -24,6 +24,19 @@ pub(crate) struct Digests {
 }
 
 impl Digests {
+    /// Those that may be signed for `live` as it stands.
+    pub fn of(terms: &Terms, live: &LiveState) -> Self {
+        let all = Self::new(terms, &live.state);
+        if live.is_blank { all.blank() } else { all }
+    }
+
+    /// Without the guest's spends of its claim locks, in either commitment.
+    pub fn blank(mut self) -> Self {
+        self.second_stages.guest.clear();
+        self.successes.clear();
+        self
+    }
+
     pub fn new(terms: &Terms, state: &State) -> Self {
         let pair = Commitment::pair(terms, state);
         let splits = pair.host.split_digest().zip(pair.guest.split_digest());

@@ -51,11 +51,26 @@ pub struct LiveState {
     /// On a phone: the host's `Step::successes`.
     pub their_successes: Vec<Signature>,
     pub their_commitment: Option<CommitmentSignatures>,
+    /// The host has signed none of the phone's spends of the claim locks, so no preimage opens them.
+    pub is_blank: bool,
 }
 
 impl LiveState {
     pub fn unsigned(state: State) -> Self {
-        Self { state, their_splits: None, their_successes: Vec::new(), their_commitment: None }
+        let (their_splits, their_successes, their_commitment) = Default::default();
+        Self { state, their_splits, their_successes, their_commitment, is_blank: false }
+    }
+
+    /// The claim locks that payments rest on.
+    pub fn backed_claims(&self) -> &[ClaimLock] {
+        if self.is_blank { &[] } else { &self.state.claims }
+    }
+
+    /// On a phone. A state from a diary lacks them too.
+    pub fn lacks_successes(&self, kind: ChannelKind) -> bool {
+        kind.has_joint_successes()
+            && !self.state.claims.is_empty()
+            && self.their_successes.is_empty()
     }
 
     /// For claim lock `at`, in a channel of `kind`.
@@ -100,11 +115,13 @@ enum FirstSignatures<V> {
     None,
     Splits(SplitSignatures),
     WithSuccesses(Option<SplitSignatures>, V),
+    Blank(Option<SplitSignatures>),
 }
 
 impl Serialize for LiveState {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let first = match (self.their_splits, &self.their_successes[..]) {
+            (splits, _) if self.is_blank => FirstSignatures::Blank(splits),
             (None, []) => FirstSignatures::None,
             (Some(splits), []) => FirstSignatures::Splits(splits),
             (splits, successes) => FirstSignatures::WithSuccesses(splits, successes),
@@ -116,11 +133,13 @@ impl Serialize for LiveState {
 impl From<Stored> for LiveState {
     fn from(stored: Stored) -> Self {
         let (state, first, their_commitment) = stored;
+        let is_blank = matches!(first, FirstSignatures::Blank(_));
         let (their_splits, their_successes) = match first {
             FirstSignatures::None => (None, Vec::new()),
             FirstSignatures::Splits(splits) => (Some(splits), Vec::new()),
             FirstSignatures::WithSuccesses(splits, successes) => (splits, successes),
+            FirstSignatures::Blank(splits) => (splits, Vec::new()),
         };
-        Self { state, their_splits, their_successes, their_commitment }
+        Self { state, their_splits, their_successes, their_commitment, is_blank }
     }
 }

@@ -24,6 +24,9 @@ const LEAST_USEFUL_TRUNK_BALANCE: Amount = 20_000;
 const DEFAULT_MAX_ROOM: Amount = 10_000_000_000;
 /// Ninety days.
 const DEFAULT_RENEW_AFTER_BLOCKS: Height = 90 * 43_200;
+/// Six hours.
+const BLANK_LEAD_BLOCKS: Height = 10_800;
+const BLANK_PART: Amount = 32;
 /// Enough to outlast a session at thousands of payments a second.
 const RESIDENT_RECORDS: usize = 8192;
 
@@ -84,6 +87,11 @@ pub struct Settings {
     pub max_daily_loss: Option<Amount>,
     /// A busy channel is spliced at this age, so that towers can drop its records.
     pub renew_after_blocks: Height,
+    /// A letter goes into a blank draft only so long before its cutoff. The relay backs the lock a
+    /// round trip sooner than it would sign any other, and must then close if the phone stays away.
+    pub blank_lead_blocks: Height,
+    /// Blank drafts end once the locks that were signed blank hold this part of the funds.
+    pub blank_part: Amount,
     /// How many payments stay in memory once they are stored. As much mail does, and half as many
     /// channels.
     pub resident_records: usize,
@@ -104,6 +112,8 @@ impl Settings {
             assured_room: None,
             max_daily_loss: None,
             renew_after_blocks: DEFAULT_RENEW_AFTER_BLOCKS,
+            blank_lead_blocks: BLANK_LEAD_BLOCKS,
+            blank_part: BLANK_PART,
             resident_records: RESIDENT_RECORDS,
         }
     }

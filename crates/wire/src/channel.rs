@@ -169,7 +169,7 @@ pub type SplitSignatures = Sides<Signature>;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitmentSignatures {
     pub commitment: Signature,
-    /// One for each claim lock, in order.
+    /// One for each claim lock, in order. The host gives none for a state that stays blank.
     pub second_stages: Vec<Signature>,
 }
 
@@ -193,7 +193,8 @@ pub struct Step {
     pub changes: Option<Changes>,
     pub splits: Option<SplitSignatures>,
     /// With `changes`. For each claim lock, the host's signatures on its successes in the host's
-    /// commitment, and then on its dear second stage if it has one.
+    /// commitment, and then on its dear second stage if it has one. A blank draft has none. They
+    /// then come with `commitment`, or never (R32).
     pub successes: Vec<Signature>,
     pub commitment: Option<CommitmentSignatures>,
     pub revocation: Option<Revocation>,

@@ -46,8 +46,8 @@ pub struct Hello {
     pub attempt: u64,
     /// The channel that the phone wants to use, and its last complete state.
     pub channel: Option<(Tag, StateNumber)>,
-    /// The phone has signed for the state after that one, so a draft of it must stand.
-    pub has_signed_next: bool,
+    /// The phone has signed for so many states after that one, so a draft of those must stand.
+    pub signed_ahead: u8,
     pub question: Option<Question>,
     /// The serial of the phone's directory. The greeting brings a later one, or tells of it.
     pub directory: u32,
@@ -60,6 +60,9 @@ pub struct Hello {
     pub backup_start: Option<BackupStart>,
     pub offers: Vec<EarlyOffer>,
     pub presigned: Option<Box<Presigned>>,
+    /// Its revocation hash for the state after the one that `presigned` is for, so that a blank draft
+    /// can follow the proposal at once.
+    pub hash_ahead: Option<RevocationHash>,
     /// It stands in for a long hello, which has offers.
     pub lacks_offers: bool,
     /// All that the phone has.
@@ -71,7 +74,8 @@ impl Hello {
     pub fn stand_in(&self) -> Option<Vec<u8>> {
         (!self.offers.is_empty()).then(|| {
             let (offers, presigned, lookups) = (Vec::new(), None, self.lookups.clone());
-            let short = Self { offers, presigned, lookups, lacks_offers: true, ..*self };
+            let short =
+                Self { offers, presigned, hash_ahead: None, lookups, lacks_offers: true, ..*self };
             crate::codec::encode(&short)
         })
     }
@@ -348,6 +352,8 @@ pub enum ToPhone {
     /// If the network requires passes: in a greeting, when the pass changes, and ahead of an
     /// `OpenRefused` that it causes.
     Pass(Allowance),
+    /// Ahead of the first `LockedLetter` of a published state. The close may have overtaken them.
+    Successes(Tag, StateNumber, Vec<Signature>),
 }
 
 /// How much of a sale the letters are that a payee names together.

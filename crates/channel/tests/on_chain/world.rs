@@ -137,7 +137,12 @@ impl Channel {
         let their_successes =
             successes.filter(|_| side == Side::Guest).map(|it| theirs.sign(it)).collect();
         let state = state.clone();
-        let live = vec![LiveState { state, their_splits, their_successes, their_commitment }];
+        let live = vec![LiveState {
+            their_splits,
+            their_successes,
+            their_commitment,
+            ..LiveState::unsigned(state)
+        }];
         Node { live, revoked_below: 0, ..self.victim(side) }
     }
 

@@ -115,12 +115,11 @@ impl Loot {
         let live = LiveState {
             their_splits: splits
                 .map(|(host, guest)| Sides { host: sign(host), guest: sign(guest) }),
-            their_successes: Vec::new(),
             their_commitment: Some(CommitmentSignatures {
                 commitment: sign(host.digest()),
                 second_stages: host.second_stage_digests().into_iter().map(sign).collect(),
             }),
-            state,
+            ..LiveState::unsigned(state)
         };
         Some(Theft::new(self.terms, Side::Host, keys.signer().clone(), live))
     }

@@ -180,7 +180,7 @@ handler! {
     changes channels, gauges, mail, pace, peers, sessions;
     lends closes, liquidity, loans, payments, receipts, signatures, utxos;
     reads chain, forwardings, members, notes, recent, releases, rollback, servers;
-    calls admit_offer, claim_letters, clear_payments, close_channel, decide_payment, keep_mailbox, sign_in_parallel, watch_claims;
+    calls admit_offer, budget, claim_letters, clear_payments, close_channel, decide_payment, keep_mailbox, sign_in_parallel, watch_claims;
 }
 
 handler! {

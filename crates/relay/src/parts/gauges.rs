@@ -8,8 +8,8 @@ mod uploads;
 use std::collections::BTreeMap;
 
 use tallyfern_admin::{
-    Breach, BreachLog, BreachOutcome, Ended, Ending, Endings, Latencies, LeaderStatus, Tally,
-    Waiting,
+    Breach, BreachLog, BreachOutcome, Claims, Ended, Ending, Endings, Latencies, LeaderStatus,
+    Tally, Waiting,
 };
 use tallyfern_channel::closing::{Resolution, Standing};
 use tallyfern_replica::StateView;
@@ -35,6 +35,7 @@ pub(crate) struct Gauges {
     wakes: BTreeMap<ConnectionId, Wake>,
     pub(super) wake_to_paid: Latencies,
     pub(super) wakes_unpaid: u64,
+    claims: Claims,
     stopwatches: Stopwatches,
     waits_in_vain: Latencies,
     /// For a phone that is online, one letter at a time is timed from its arrival.
@@ -79,6 +80,7 @@ impl Gauges {
             wakes: BTreeMap::new(),
             wake_to_paid: Latencies::default(),
             wakes_unpaid: 0,
+            claims: Claims::default(),
             stopwatches: Stopwatches::default(),
             waits_in_vain: Latencies::default(),
             arrivals: BTreeMap::new(),
@@ -108,6 +110,10 @@ impl Gauges {
 
     pub fn setbacks_mut(&mut self) -> &mut Setbacks {
         &mut self.setbacks
+    }
+
+    pub fn claims_mut(&mut self) -> &mut Claims {
+        &mut self.claims
     }
 
     pub fn on_saved(&mut self) {
@@ -255,6 +261,7 @@ impl Gauges {
             refunded_in_doubt: self.refunded_in_doubt,
             wake_to_paid: self.wake_to_paid,
             wakes_unpaid: self.wakes_unpaid,
+            claims: self.claims,
             waits_in_vain: self.waits_in_vain,
             last_phone_ms: self.last_greeting_ms.map(|at_ms| now_ms.saturating_sub(at_ms)),
             all_time: self.all_time.get(&()).copied().unwrap_or_default(),

@@ -57,6 +57,11 @@ impl BudgetQuery<'_> {
         self.settings.max_daily_loss.unwrap_or_else(usual)
     }
 
+    /// What locks that were signed blank may hold before blank drafts end.
+    pub fn for_blank_locks(&self) -> Amount {
+        (self.utxos.funds() + self.loans.total()) / self.settings.blank_part
+    }
+
     pub fn is_past_loss_bound(&self) -> bool {
         let has_strangers = self.settings.assured_room.is_none();
         (has_strangers || self.settings.max_daily_loss.is_some())

@@ -34,11 +34,12 @@ impl History {
 }
 
 impl Env {
-    /// A relay stores no draft for a payment that its payee has never released.
+    /// A relay stores no draft but a blank one for a payment that its payee has never released.
     pub(crate) fn note_drafts(&mut self, relay: u16, batch: &Batch) {
         for stored in self.relay_stores[usize::from(relay)].channels_in(batch) {
             let History { routes, releases, .. } = &self.history;
-            let drafted = stored.channel.drafted_state();
+            let drafted =
+                stored.channel.drafted_state().filter(|_| !stored.channel.has_blank_draft());
             let is_released = (drafted.iter().flat_map(|it| it.claimed_hashes()))
                 .all(|hash| !routes.contains_key(hash) || releases.contains_key(hash));
             let broken = "it drafts a claim that was not released";

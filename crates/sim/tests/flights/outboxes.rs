@@ -50,7 +50,7 @@ fn a_usual_outbox_is_saved_in_two_round_trips_whether_or_not_letters_wait() {
     }
 }
 
-const PAID_IN: u64 = 4;
+const PAID_IN: u64 = 3;
 
 #[test]
 fn the_rest_of_an_outbox_of_60_follows_a_round_trip_later() {

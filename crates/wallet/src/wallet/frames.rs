@@ -86,6 +86,9 @@ impl Wallet {
             ToPhone::LockedLetter(hash, letter) => {
                 self.parts.claim_after_close().on_locked_letter(hash, letter.as_deref())
             }
+            ToPhone::Successes(tag, state, given) => {
+                self.parts.channels.keep_successes(tag, state, given)
+            }
             ToPhone::Waivers(given) => self.parts.ask_outcomes().on_waivers(given),
             ToPhone::TokenStored(hash) => self.parts.end_payment().on_token_stored(&hash),
             ToPhone::Forgotten(hash) => self.parts.end_payment().on_forgotten(&hash),

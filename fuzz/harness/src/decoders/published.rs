@@ -56,7 +56,7 @@ fn any_commitment(publisher: Side, dice: &mut Dice) -> Option<(LiveState, Transa
     let digest = pair[publisher].digest();
     let signatures = Sides::from_fn(|side| CHANNEL[side].keys().signer().sign(digest));
     Some((
-        LiveState { state, their_splits: None, their_successes, their_commitment },
+        LiveState { their_successes, their_commitment, ..LiveState::unsigned(state) },
         pair[publisher].signed(signatures),
     ))
 }

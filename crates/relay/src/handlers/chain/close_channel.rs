@@ -137,6 +137,11 @@ impl CloseChannelHandler<'_> {
         }
     }
 
+    /// The close has nothing more for the relay, so no blank lock ties its money up.
+    pub fn on_all_taken(&mut self, tag: Tag) {
+        self.channels.blanks_mut().forget(tag);
+    }
+
     pub fn rewind_close(&mut self, tag: Tag) {
         let height = self.chain.height();
         if self.channels.close(&tag).is_some() {

@@ -62,6 +62,9 @@ impl ResolveCloseHandler<'_> {
             self.pass_fates_on(tag, &resolution);
         }
         self.gauges.gauge_close(tag, &resolution, &self.channels);
+        if resolution.done {
+            self.close_channel().on_all_taken(tag);
+        }
 
         let tip = self.chain.height();
         let last_spend = resolution.last_spend.unwrap_or(tip);

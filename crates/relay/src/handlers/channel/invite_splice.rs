@@ -17,6 +17,10 @@ impl InviteSpliceHandler<'_> {
             return;
         };
         let Splice::NotBefore(at_ms) = session.splice() else { return };
+        // Its releases must go ahead, or it could not be backed.
+        if self.channels.open(&tag).is_some_and(Channel::has_blank_draft) {
+            return;
+        }
         // The phone has lost the relay's signatures, or has seen a conflict that came before the
         // relay watched. Only another attempt can free the channel.
         let is_given_up =

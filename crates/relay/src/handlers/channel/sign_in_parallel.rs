@@ -20,7 +20,7 @@ impl SignInParallelHandler<'_> {
         known.unwrap_or_else(|| self.channels.open(&tag).expect("it is open").examine(step))
     }
 
-    /// For a step that waits for its reveal.
+    /// For a step that waits for its reveal, or for locks upstream.
     pub fn examine_meanwhile(&mut self, tag: Tag, step: &Step) {
         self.signatures.examine_if_sharing(tag, &self.channels.seen(&tag).channel, step);
     }
@@ -43,9 +43,10 @@ impl SignInParallelHandler<'_> {
         self.signatures.add_draft((tag, &self.channels.seen(&tag).channel), to);
     }
 
-    /// Gives the sessions that have had a draft.
-    pub fn send_signed(&mut self) -> Vec<ConnectionId> {
-        let ((drafts, plans), mut drafted) = (self.signatures.take_all(), Vec::new());
+    /// Gives the sessions that have had a draft, and those that have had a signed proposal.
+    pub fn send_signed(&mut self) -> (Vec<ConnectionId>, Vec<ConnectionId>) {
+        let (drafts, plans) = self.signatures.take_all();
+        let (mut drafted, mut proposed) = (Vec::new(), Vec::new());
         for (tag, to, signing) in drafts {
             if let Some((channel, session)) =
                 self.channels.open(&tag).zip(self.sessions.get_mut(&to))
@@ -65,6 +66,7 @@ impl SignInParallelHandler<'_> {
                         let signed = self.channels.open(&tag).filter(|_| step.commitment.is_some());
                         if let Some((state, hash)) = signed.map(Channel::hash_ahead) {
                             session.tell(&ToPhone::HashAhead(state, hash));
+                            proposed.push(connection);
                         }
                         session.tell(&ToPhone::Step(step));
                     }
@@ -72,6 +74,6 @@ impl SignInParallelHandler<'_> {
                 Counterparty::Relay(relay) => self.peers.tell(relay, ToPeer::Step(tag, step)),
             }
         }
-        drafted
+        (drafted, proposed)
     }
 }

@@ -1,7 +1,7 @@
 //! The payee's side of a payment: its letter, its claim and its reveal.
 
 mod carry_to_towers;
-mod claim_letters;
+pub(crate) mod claim_letters;
 mod forward_moved;
 mod grant_room;
 mod keep_mailbox;

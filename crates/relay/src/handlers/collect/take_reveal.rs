@@ -14,6 +14,7 @@ impl TakeRevealHandler<'_> {
     pub fn on_reveal(&mut self, tag: Tag, preimages: &[Preimage]) {
         let opens_all = self.channels.open(&tag).is_some_and(|channel| {
             channel.pending_changes().is_none()
+                && !channel.current().is_blank
                 && preimages
                     .iter()
                     .map(Preimage::hash)

@@ -1,5 +1,6 @@
 //! The heights by which payees must have revealed their claims.
 
+use tallyfern_channel::LiveState;
 use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::{Height, Tag};
 
@@ -7,10 +8,11 @@ use crate::borrows::WatchClaimsHandler;
 use crate::effects::Due;
 
 impl WatchClaimsHandler<'_> {
-    /// The most urgent of the live claim locks whose preimages the relay lacks.
+    /// The most urgent of the live claim locks whose preimages the relay lacks. Nothing upstream rests
+    /// on a blank one, so it has no deadline.
     fn first_open_claim(&self, tag: &Tag) -> Option<&ClaimLock> {
         let claims =
-            self.channels.get(tag)?.channel.live_states().flat_map(|live| &live.state.claims);
+            self.channels.get(tag)?.channel.live_states().flat_map(LiveState::backed_claims);
         let is_open = |claim: &&ClaimLock| {
             self.mail.get((*tag, claim.hashes[0])).is_some_and(|mail| mail.preimage.is_none())
         };

@@ -62,7 +62,18 @@ impl AnswerPayerHandler<'_> {
         let phone = self.sessions[&connection].phone();
         let locked = self.mail.get((phone, hash)).filter(|it| it.claim.is_some());
         let letter = locked.map(|mail| Box::new(mail.letter.clone()));
+        let successes = locked.and_then(|mail| self.published_successes(mail.claim?, &hash));
+        successes.inspect(|it| self.sessions[&connection].tell(it));
         self.sessions[&connection].tell(&ToPhone::LockedLetter(hash, letter));
+    }
+
+    /// If `first` begins the claim locks of the channel's published state.
+    fn published_successes(&self, tag: Tag, first: &PaymentHash) -> Option<ToPhone> {
+        let (number, channel) =
+            (self.channels.published_state(&tag)?, &self.channels.get(&tag)?.channel);
+        let published = channel.live_states().find(|live| live.state.number == number)?;
+        (published.backed_claims().first()?.hashes.first() == Some(first))
+            .then(|| ToPhone::Successes(tag, number, channel.successes(number)))
     }
 
     pub fn answer_outcome(&mut self, connection: ConnectionId, hash: PaymentHash) {

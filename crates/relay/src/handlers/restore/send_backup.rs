@@ -125,12 +125,13 @@ impl SendBackupHandler<'_> {
         true
     }
 
-    /// The payments in the claim locks that the phone is known to have signed.
+    /// The payments in the backed claim locks that the phone is known to have signed.
     fn signed_claims(&self, tag: &Tag) -> BTreeSet<PaymentHash> {
         let channel = &self.channels.get(tag).expect("it is in the backup").channel;
         let last =
             channel.publishable().state.number.max(self.channels.published_state(tag).unwrap_or(0));
-        let signed = channel.live_states().filter(|live| live.state.number <= last);
+        let signed =
+            channel.live_states().filter(|live| live.state.number <= last && !live.is_blank);
         signed.flat_map(|live| live.state.claimed_hashes()).copied().collect()
     }
 }

@@ -1,5 +1,6 @@
 //! Every channel of this relay. Its indexes follow from each channel's phase, which changes only here.
 
+mod blanks;
 mod close;
 mod funding;
 mod index;
@@ -17,6 +18,7 @@ use tallyfern_channel::Channel;
 use tallyfern_replica::StateView;
 use tallyfern_wire::{PhoneId, Tag};
 
+use self::blanks::BlankLocks;
 pub(crate) use self::close::{Close, spends_from};
 pub(crate) use self::funding::{Offered, Spent, Unconfirmed, drop_offered};
 use self::index::ChannelIndex;
@@ -35,6 +37,7 @@ pub(crate) struct Channels {
     table: PagedTable<Tag, ChannelRecord>,
     index: PhaseIndex,
     stored: ChannelIndex,
+    blanks: BlankLocks,
     /// Those that this turn has added, and those that it has removed.
     turnover: (Shares, Shares),
 }
@@ -83,15 +86,16 @@ impl Channels {
         let mut table = table.with_roster(Prefix::ActiveChannels, is_resting)?;
         let stored = ChannelIndex::open(state, &mut table, indexer)?;
         let mut survey = Survey { active: Vec::new(), last_relay: None };
-        let mut index = PhaseIndex::default();
+        let (mut index, mut blanks) = (PhaseIndex::default(), BlankLocks::default());
         for (tag, record) in table.read_active()? {
+            blanks.recount(tag, &record.channel);
             index.set(tag, record, true);
             survey.active.push(tag);
             if let Party::Relay(relay) = record.party {
                 survey.last_relay = survey.last_relay.max(Some(relay));
             }
         }
-        Ok((Self { table, index, stored, turnover: Default::default() }, survey))
+        Ok((Self { table, index, stored, blanks, turnover: Default::default() }, survey))
     }
 
     /// Those of a kind from before 0.6.0.
@@ -185,6 +189,7 @@ impl Channels {
         let record = self.table.remove(&tag).expect("the caller has seen the channel");
         self.index.set(tag, &record, false);
         self.stored.set(tag, &record, false);
+        self.blanks.forget(tag);
         self.turnover.1.push((tag, record.share()));
         record
     }
@@ -192,6 +197,15 @@ impl Channels {
     /// Its states and secrets, which `Channel` guards.
     pub fn update(&mut self, tag: &Tag) -> &mut Channel {
         Arc::make_mut(&mut self.edit(tag).channel)
+    }
+
+    /// After each step of its phone's.
+    pub fn recount_blanks(&mut self, tag: Tag) {
+        self.table.get(&tag).inspect(|record| self.blanks.recount(tag, &record.channel));
+    }
+
+    pub fn blanks_mut(&mut self) -> &mut BlankLocks {
+        &mut self.blanks
     }
 
     pub fn note_grant_rounds(&mut self, tag: &Tag, rounds: [Option<GrantRound>; 2]) {

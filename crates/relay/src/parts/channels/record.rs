@@ -94,7 +94,7 @@ impl ChannelRecord {
 
     /// Whether no height or transaction matters to it, but the spend of its funding.
     pub fn is_resting(&self) -> bool {
-        self.is_open() && !self.has_claims()
+        self.is_open() && (!self.has_claims() || self.channel.has_blank_draft())
     }
 
     /// Open, or still expected to open.

@@ -47,7 +47,8 @@ pub(crate) struct Agenda {
     cancelled: Option<StateNumber>,
     /// The phone's revocation hash for a state after the one under way.
     hash_ahead: Option<(StateNumber, RevocationHash)>,
-    /// The phone's signature on a draft, until the reveal that the draft settles has been opened.
+    /// The phone's signature on a draft, until the reveal that the draft settles has been opened, or
+    /// the locks for a blank one have come.
     signature: Option<Box<Step>>,
 }
 
@@ -114,6 +115,10 @@ impl Agenda {
 
     pub fn keep_signature(&mut self, step: Step) -> Result<(), Violation> {
         require(self.signature.replace(Box::new(step)).is_none(), "a draft is signed twice")
+    }
+
+    pub fn has_signature(&self) -> bool {
+        self.signature.is_some()
     }
 
     pub fn take_signature(&mut self) -> Option<Box<Step>> {

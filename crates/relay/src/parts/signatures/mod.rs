@@ -80,7 +80,7 @@ impl Signatures {
 
     pub fn examine_ahead(&mut self, tag: Tag, channel: &Arc<Channel>, step: Step) {
         let channel = channel.clone();
-        self.examined.insert(tag, Job::start(move || channel.examine(step)));
+        self.examined.insert(tag, Job::start(move || channel.examine_for_later(step)));
     }
 
     /// For a step that is to be taken in a later turn.

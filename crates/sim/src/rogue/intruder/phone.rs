@@ -184,7 +184,7 @@ impl Handset {
             }
             let channel = &loot.lines[&tag].channel;
             hello.channel = Some((tag, channel.state().number));
-            hello.has_signed_next = channel.pending_changes().is_some();
+            hello.signed_ahead = channel.live_changes().count() as u8;
         }
         let to = env.shape.replicas_of(self.relay).collect();
         let dial =

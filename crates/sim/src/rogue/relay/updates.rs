@@ -26,7 +26,7 @@ impl Host {
             return;
         };
         let line = self.line(tag);
-        let is_unsigned = state + u64::from(hello.has_signed_next) <= line.channel.state().number;
+        let is_unsigned = state + u64::from(hello.signed_ahead) <= line.channel.state().number;
         if let Some(before) = line.retreat.take().filter(|_| is_unsigned) {
             line.channel = before;
         }

@@ -29,7 +29,7 @@ impl VouchForStateHandler<'_> {
         }
         let signed = self.channels.home.as_ref().filter(|_| step.commitment.is_some());
         if let Some((home, changes)) =
-            signed.and_then(|it| Some((it, it.channel.pending_changes()?)))
+            signed.and_then(|it| Some((it, it.channel.changes_to(step.state)?)))
         {
             let tag = home.ticket.tag;
             for hash in changes.returned.clone() {
@@ -53,7 +53,7 @@ impl VouchForStateHandler<'_> {
     /// Leaves the trail's receipts for the update to `state`. `None` if its signature needs no note.
     fn sign_with_note(&mut self, state: StateNumber) -> Option<Signature> {
         let home = self.channels.home.as_ref()?;
-        let (tag, changes) = (home.ticket.tag, home.channel.pending_changes()?);
+        let (tag, changes) = (home.ticket.tag, home.channel.changes_to(state)?);
         let settled = changes.settled.iter().map(|it| it.hash());
         let settled = settled.filter_map(|hash| Some((self.outgoing.numbered(&hash)?.0, hash)));
         let trail = self.diary.lay_trail(tag, state, settled.collect());
@@ -64,7 +64,7 @@ impl VouchForStateHandler<'_> {
             .incoming
             .select(|got| got.line == home.line && is_owed_back(got) && !is_repaying(home, got));
         let note = trail::note(trail.last_update(), &debts.into_iter().collect())?;
-        Some(home.channel.sign_with_note(&note))
+        home.channel.sign_with_note(state, &note)
     }
 
     /// Any later state could hand a pending payment back, so each that does not says so.
@@ -77,9 +77,10 @@ impl VouchForStateHandler<'_> {
         });
         let kept: Vec<_> = kept.map(|got| got.face).collect();
         // More would make a backlog late. One then stands for all.
-        let is_claiming = (home.channel.pending_changes())
-            .is_none_or(|changes| !changes.claims.is_empty() || changes.claim_end.is_some());
-        let repays_nothing = match home.channel.pending_changes() {
+        let changes = home.channel.changes_to(state);
+        let is_claiming =
+            changes.is_none_or(|changes| !changes.claims.is_empty() || changes.claim_end.is_some());
+        let repays_nothing = match changes {
             Some(changes) => changes.repaid.is_empty(),
             None => !self.incoming.iter().any(is_owed_back),
         };

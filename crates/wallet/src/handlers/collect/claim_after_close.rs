@@ -29,6 +29,7 @@ impl ClaimAfterCloseHandler<'_> {
             !has_revealed_in(home, &live.state) && live.state.claimed_hashes().all(is_unopened)
         });
         let mut locks = unopened.map(|(live, _)| live.state.claims.clone()).unwrap_or_default();
+        let state = unopened.map(|(live, _)| live.state.number);
         let is_in_time = unopened.is_some_and(|(_, published)| {
             !home.has_waived
                 && self.claims().may_begin_claim(home, &locks, published, tip)
@@ -66,7 +67,7 @@ impl ClaimAfterCloseHandler<'_> {
             self.channels.edit_line(line).has_waived = true;
         }
         self.guard_claim().note_owed_claim(line, is_unfinal || is_coming);
-        self.unopened.find(line, Found { locks, tip, is_in_time });
+        self.unopened.find(line, Found { state, locks, tip, is_in_time });
         self.open_fair_locks(line);
         self.guard_opened_locks(line, resolution, tip);
     }
@@ -113,10 +114,9 @@ impl ClaimAfterCloseHandler<'_> {
 
     pub fn ask_for_locked_letters(&mut self) {
         let wanted = self.unopened.wanted().iter();
-        let here: Vec<_> =
-            wanted.filter(|(_, it)| self.conversation().is_here(**it)).map(|(it, _)| *it).collect();
-        for hash in here {
-            if self.link.talk().inquiries.ask_for_letter(hash) {
+        let here = wanted.filter(|(_, it)| self.conversation().is_here(**it));
+        for (hash, line) in Vec::from_iter(here.map(|(&hash, &line)| (hash, line))) {
+            if self.link.talk().inquiries.ask_for_letter(line, hash) {
                 self.link.say(&ToRelay::AskLetter(hash));
             }
         }
@@ -143,7 +143,16 @@ impl ClaimAfterCloseHandler<'_> {
 
     /// Storing the payments comes first. Their record then follows a reading of the chain.
     fn open_fair_locks(&mut self, line: Line) {
-        let locks: Vec<ClaimLock> = self.unopened.take_fair_locks(line, self.directory.margins);
+        // Without them the locks may be blank, and their letters belong to another channel (R32).
+        let channel = self.channels.line(line).map(|home| &home.channel);
+        let lacks_successes = |state| {
+            channel.is_some_and(|it| {
+                it.live_states()
+                    .any(|live| live.state.number == state && live.lacks_successes(it.terms().kind))
+            })
+        };
+        let locks: Vec<ClaimLock> =
+            self.unopened.take_fair_locks(line, lacks_successes, self.directory.margins);
         let hashes = || locks.iter().flat_map(|lock| &lock.hashes);
         if locks.is_empty() || hashes().any(|hash| self.incoming.get(hash).is_some()) {
             return;

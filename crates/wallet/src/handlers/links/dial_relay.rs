@@ -82,7 +82,7 @@ impl DialRelayHandler<'_> {
             self.channels.home.as_ref().or(next).filter(|_| !self.conversation().is_visiting());
         let channel = home.map(|home| (home.ticket.tag, home.channel.state().number));
         let mut hello = Hello {
-            has_signed_next: home.is_some_and(|home| home.channel.pending_changes().is_some()),
+            signed_ahead: home.map_or(0, |home| home.channel.live_changes().count() as u8),
             attempt: self.attempts.take(self.reserved_attempts),
             channel,
             question: self.consult_towers().first_question(),

@@ -7,9 +7,11 @@ use tallyfern_channel::closing::{Published, Standing};
 use tallyfern_channel::{Channel, State, Violation};
 use tallyfern_wire::chain::{self, is_commitment};
 use tallyfern_wire::channel::{Changes, Side, Step};
+use tallyfern_wire::crypto::Signature;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::{
-    Amount, GroupId, Height, PaymentHash, RelayId, RevocationSecret, StateNumber,
+    Amount, GroupId, Height, PaymentHash, RelayId, RevocationHash, RevocationSecret, StateNumber,
+    Tag,
 };
 
 use crate::parts::chain::facts::Facts;
@@ -426,6 +428,25 @@ impl Channels {
         may_sign: impl FnOnce(&Changes) -> Result<(), Violation>,
     ) -> Result<tallyfern_channel::Progress, Violation> {
         self.edit_home().channel.receive(step, may_sign)
+    }
+
+    pub fn sign_ahead(
+        &mut self,
+        step: Step,
+        relays_hash: RevocationHash,
+    ) -> Result<Step, Violation> {
+        self.edit_home().channel.sign_ahead(step, relays_hash)
+    }
+
+    /// For a channel that has stopped. Wrong ones count as none.
+    pub fn keep_successes(&mut self, tag: Tag, state: StateNumber, given: Vec<Signature>) {
+        let lacks_them = |home: &&Home| {
+            let (mut live, kind) = (home.channel.live_states(), home.channel.terms().kind);
+            (home.ticket.tag == tag && !home.is_usable())
+                && live.any(|it| it.state.number == state && it.lacks_successes(kind))
+        };
+        let line = self.homes().find(lacks_them).map(|home| home.line);
+        _ = line.map(|line| self.edit_line(line).channel.keep_successes(state, given));
     }
 
     pub fn note_claims(&mut self, claims: Claims) {

@@ -6,12 +6,13 @@ use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{PaymentHash, StateNumber};
 
 use crate::parts::purse::asks::NoteAsks;
+use crate::records::home::Line;
 
 #[derive(Default)]
 pub(crate) struct Inquiries {
     asked_to_leave: Option<StateNumber>,
     next_for_news_ms: u64,
-    asked_letters: BTreeSet<PaymentHash>,
+    asked_letters: BTreeSet<(Line, PaymentHash)>,
     waived_claims: BTreeSet<PaymentHash>,
     /// A relay tells each once in a session, and a restore may not be able to judge it yet.
     put_off_verdicts: BTreeMap<PaymentHash, Verdict>,
@@ -32,8 +33,8 @@ impl Inquiries {
     }
 
     /// Tells whether this is the first time.
-    pub fn ask_for_letter(&mut self, hash: PaymentHash) -> bool {
-        self.asked_letters.insert(hash)
+    pub fn ask_for_letter(&mut self, line: Line, hash: PaymentHash) -> bool {
+        self.asked_letters.insert((line, hash))
     }
 
     /// Likewise.

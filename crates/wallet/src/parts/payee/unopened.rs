@@ -7,7 +7,7 @@ use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::crypto::Signature;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::{Height, PaymentHash, deadlines};
+use tallyfern_wire::{Height, PaymentHash, StateNumber, deadlines};
 
 use crate::invariants::{Broken, holds};
 use crate::parts::payee::inbox::OpenLetter;
@@ -16,6 +16,7 @@ use crate::records::home::Line;
 
 /// The locks of one published state.
 pub(crate) struct Found {
+    pub state: Option<StateNumber>,
     pub locks: Vec<ClaimLock>,
     pub tip: Height,
     /// If not, their letters only tell what waits for their timeout.
@@ -124,13 +125,21 @@ impl Unopened {
     }
 
     /// None until every answer for `line` is in, and then all or none, once.
-    pub fn take_fair_locks(&mut self, line: Line, margins: Margins) -> Vec<ClaimLock> {
+    pub fn take_fair_locks(
+        &mut self,
+        line: Line,
+        lacks_successes: impl Fn(StateNumber) -> bool,
+        margins: Margins,
+    ) -> Vec<ClaimLock> {
         if self.lacks_letters(line) {
             return Vec::new();
         }
-        let Some(Found { locks, tip, is_in_time }) = self.locks.remove(&line) else {
+        let Some(Found { state, mut locks, tip, is_in_time }) = self.locks.remove(&line) else {
             return Vec::new();
         };
+        if state.is_some_and(lacks_successes) {
+            locks.clear();
+        }
         let hashes = locks.iter().flat_map(|lock| &lock.hashes);
         let amount = |hash| Some(self.letters.get(hash)?.face.amount);
         let is_fair = is_in_time

@@ -48,29 +48,41 @@ impl UpdateChannelHandler<'_> {
 
     pub(super) fn send_draft(&mut self, connection: ConnectionId, tag: Tag, changes: Changes) {
         let hash = self.sessions[&connection].agenda().hash_ahead();
-        let checked = "every part was checked against the channel's rules";
+        let planned = self.channels.update(&tag).plan_draft(changes, hash);
+        planned.expect("every part was checked against the channel's rules");
+        self.send_planned_draft(connection, tag);
+    }
+
+    pub(super) fn send_planned_draft(&mut self, connection: ConnectionId, tag: Tag) {
         if self.sessions[&connection].is_greeted() {
-            self.channels.update(&tag).plan_draft(changes, hash).expect(checked);
             self.sign_in_parallel().sign_draft(tag, connection);
         } else {
             // The welcome may leave before the turn ends, and says that all that waits has been told.
-            let step = self.channels.update(&tag).draft(changes, hash).expect(checked);
+            let step = self.channels.seen(&tag).channel.sign_draft();
             self.sessions[&connection].tell(&ToPhone::Draft(Box::new(step)));
         }
     }
 
     /// The phone has said that it has signed nothing after `signed`.
     pub fn withdraw_draft(&mut self, connection: ConnectionId, signed: StateNumber) {
+        // An old copy of the wallet has no say.
         let is_unsigned = |it: &Channel| {
-            it.drafted_state().is_some_and(|state| Some(state.number) == signed.checked_add(1))
+            let own = it.publishable().state.number;
+            it.drafted_state().is_some_and(|state| (own..state.number).contains(&signed))
         };
         let tag = self.sessions[&connection].tag();
         let Some(tag) = tag.filter(|it| self.channels.open(it).is_some_and(is_unsigned)) else {
             return;
         };
         let is_void = self.has_void_draft(&tag);
-        let (changes, hash) = self.channels.update(&tag).withdraw_draft().expect("it has one");
-        self.sessions[&connection].agenda_mut().on_draft_withdrawn(signed + 1, hash, &changes);
+        let channel = self.channels.update(&tag);
+        let (number, is_blank) = (channel.newest_state().number, channel.has_blank_draft());
+        let (changes, hash) = channel.withdraw_draft().expect("it has one");
+        self.sessions[&connection].agenda_mut().on_draft_withdrawn(number, hash, &changes);
+        if is_blank {
+            // It has taken no letter.
+            return;
+        }
         for hold in &changes.added {
             self.decide_payment().unadmit(hold.hash);
             // A new session has had no offer but those in its hello.
@@ -95,20 +107,29 @@ impl UpdateChannelHandler<'_> {
     }
 
     pub fn on_draft_refused(&mut self, connection: ConnectionId, state: StateNumber) {
-        let now_ms = self.context.now_ms;
-        self.sessions[&connection].presence_mut().turn_wary(now_ms);
+        // Any stranger's letter can spoil a blank draft, and no second one follows.
+        if !self.open_channel(connection).is_some_and(Channel::has_blank_draft) {
+            self.sessions[&connection].presence_mut().turn_wary(self.context.now_ms);
+        }
         self.withdraw_draft(connection, state.saturating_sub(1));
     }
 
     /// A phone that cancels has not signed a draft that settles.
     pub fn on_claims_cancelled(&mut self, connection: ConnectionId, state: StateNumber) {
+        // The miss was the relay's, and it cancels those unasked.
+        if self.open_channel(connection).is_some_and(|it| it.current().is_blank) {
+            return;
+        }
         let session = &mut self.sessions[&connection];
         session.agenda_mut().cancel_claims(state);
         session.presence_mut().turn_wary(self.context.now_ms);
-        let tag = session.tag();
-        if tag.and_then(|tag| self.channels.open(&tag)).is_some_and(|it| self.awaits_reveal(it)) {
+        if self.open_channel(connection).is_some_and(|it| self.awaits_reveal(it)) {
             self.withdraw_draft(connection, state);
         }
+    }
+
+    fn open_channel(&self, connection: ConnectionId) -> Option<&Channel> {
+        self.channels.open(&self.sessions[&connection].tag()?)
     }
 
     /// Whether the draft settles locks whose preimages the relay lacks.
@@ -132,7 +153,7 @@ impl UpdateChannelHandler<'_> {
         if self.has_void_draft(&tag) {
             self.close_channel()
                 .force_close(tag, "its phone vanished in mid-claim, and the payment has expired");
-        } else if self.awaits_reveal(channel) {
+        } else if channel.has_blank_draft() || self.awaits_reveal(channel) {
             self.sign_in_parallel().examine_meanwhile(tag, &step);
             self.sessions[&connection].agenda_mut().keep_signature(step)?;
         } else {
@@ -149,9 +170,12 @@ impl UpdateChannelHandler<'_> {
 
     /// Its payments have gone back, so the relay must never sign it.
     fn has_void_draft(&self, tag: &Tag) -> bool {
-        let drafted = self.channels.open(tag).and_then(Channel::drafted_state);
-        let first = drafted.and_then(|state| state.claimed_hashes().next());
+        let first = self.backed_draft(tag).and_then(|state| state.claimed_hashes().next());
         first.is_some_and(|&hash| self.mail.get((*tag, hash)).is_none())
+    }
+
+    fn backed_draft(&self, tag: &Tag) -> Option<&State> {
+        self.channels.open(tag).filter(|it| !it.has_blank_draft())?.drafted_state()
     }
 
     /// The phone can claim nothing without the relay's signature, so the channel need not close
@@ -159,7 +183,7 @@ impl UpdateChannelHandler<'_> {
     fn void_overdue_draft(&mut self, tag: Tag) {
         let is_overdue =
             |claim: &ClaimLock| self.is_overdue(self.settings.margins().draft_deadline(claim));
-        let drafted = self.channels.open(&tag).and_then(Channel::drafted_state);
+        let drafted = self.backed_draft(&tag);
         // A sentry has only some of the letters, and can give no lock back.
         let overdue =
             drafted.filter(|it| !self.context.is_sentry && it.claims.iter().any(is_overdue));

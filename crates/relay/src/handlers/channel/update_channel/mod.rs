@@ -1,5 +1,6 @@
 //! Updating a phone's channel: one proposal for all that is waiting, and what its completion means.
 
+mod blanks;
 mod drafts;
 
 use tallyfern_admin::SetbackCause;
@@ -49,8 +50,10 @@ impl UpdateChannelHandler<'_> {
         let Some(tag) = session.tag().filter(|_| splice != Splice::Invited) else { return };
         let Some(channel) = self.channels.open(&tag) else { return };
         let Some(state) = channel.draft_base() else { return };
+        let is_blank = channel.newest().is_blank;
         let (claim_end, is_decided) = match session.agenda().has_cancelled(state.number) {
             _ if state.claims.is_empty() => (None, true),
+            _ if is_blank => (Some(ClaimEnd::Cancelled), true),
             _ if self.mail.is_revealed(tag, state) => (Some(ClaimEnd::Settled), true),
             true => (Some(ClaimEnd::Cancelled), true),
             false => (Some(ClaimEnd::Settled), false),
@@ -61,12 +64,13 @@ impl UpdateChannelHandler<'_> {
             return;
         }
         // What this update frees is left to the next one, so the sums hold in any order.
-        let (mut funds, room) = (state.balances.guest, state.balances.host);
+        let (mut funds, room) = (state.balances.guest, channel.room());
         let (locks, next_number) = (state.locks.len(), state.number + 1);
         let claimed: Amount = state.claims.iter().map(|claim| claim.amount).sum();
         // A cancellation races the payee's deadline. With holds it takes a round trip more unless
-        // the phone has guessed the update, so no claim, offer or repayment rides on it.
-        let is_alone = claim_end == Some(ClaimEnd::Cancelled)
+        // the phone has guessed the update, so no claim, offer or repayment rides on it. A blank lock
+        // has no deadline.
+        let is_alone = (claim_end == Some(ClaimEnd::Cancelled) && !is_blank)
             && (locks > 0 || session.agenda().offer_count() > 0);
         let may_claim = !is_alone && (is_decided || self.may_claim_behind(connection, state));
         if self.sessions[&connection].is_gathering(self.effects) {
@@ -77,6 +81,7 @@ impl UpdateChannelHandler<'_> {
         let is_funded = !self.channels.is_unfunded(&tag, self.recent);
         if is_funded && may_claim && self.sessions[&connection].presence().allows_claims() {
             changes.claims = self.claim_letters().batch_claims(connection, tag, room);
+            self.gauges.claims_mut().long += u64::from(!changes.claims.is_empty());
         }
         if !may_bind && changes == Changes::default() {
             return;
@@ -220,18 +225,30 @@ impl UpdateChannelHandler<'_> {
         let tag = self.sessions[&connection].tag();
         let Some(tag) = tag.filter(|tag| self.channels.open(tag).is_some()) else { return Ok(()) };
         let Some(step) = self.screen_signature(connection, tag, step)? else { return Ok(()) };
+        self.take_step(connection, tag, step)
+    }
+
+    fn take_step(
+        &mut self,
+        connection: ConnectionId,
+        tag: Tag,
+        step: Step,
+    ) -> Result<(), Violation> {
         let examined = self.sign_in_parallel().examined(tag, step);
         let channel = self.channels.update(&tag);
         // Only a guest takes changes from a step, so what is approved here is the relay's own draft.
         let progress = channel.take(examined, |_| Ok(()))?;
         let state = channel.state().number;
+        self.channels.recount_blanks(tag);
         if progress.reply.is_none() && progress.completed.is_none() {
             return self.sessions[&connection].count_unpaid_effort();
         }
         if let Some(reply) = progress.reply {
             self.sessions[&connection].tell(&ToPhone::Step(Box::new(reply)));
         }
-        let Some(Completed { changes, revoked, .. }) = progress.completed else { return Ok(()) };
+        let Some(Completed { changes, revoked, was_blank, .. }) = progress.completed else {
+            return Ok(());
+        };
         self.clear_payments().clear_update(tag, &revoked, &changes);
         changes.resolved().for_each(|hash| self.decide_payment().on_hold_gone(hash));
         for hash in changes.added.iter().map(|hold| hold.hash) {
@@ -242,7 +259,7 @@ impl UpdateChannelHandler<'_> {
             self.sessions[&connection].tell(&ToPhone::Saved(state));
         }
         let phone = self.sessions[&connection].phone();
-        for &hash in revoked.claimed_hashes() {
+        for &hash in revoked.claimed_hashes().filter(|_| !was_blank) {
             self.keep_mailbox().on_claim_gone((phone, hash));
             self.keep_mailbox().retry_release((phone, hash));
         }

@@ -65,7 +65,7 @@ impl ClaimLettersHandler<'_> {
         batch.into_locks().into_iter().map(|lock| ClaimLock { is_waivable, ..lock }).collect()
     }
 
-    fn can_be_claimed(&self, connection: ConnectionId, face: Face) -> bool {
+    pub(super) fn can_be_claimed(&self, connection: ConnectionId, face: Face) -> bool {
         // A lock that was kept from an earlier session must not spoil a second update.
         let session = &self.sessions[&connection];
         let is_wanted = session.shown().token(&face.hash).is_some()

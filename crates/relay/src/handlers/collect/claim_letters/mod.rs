@@ -1,6 +1,7 @@
 //! An awake payee's letters: released, locked upstream, and batched into claim locks.
 
 mod batches;
+mod blanks;
 mod sales;
 
 use std::collections::BTreeSet;
@@ -10,6 +11,7 @@ use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::Release;
 use tallyfern_wire::{Amount, ConnectionId};
 
+pub(crate) use self::blanks::Backing;
 use crate::borrows::ClaimLettersHandler;
 use crate::effects::Timer;
 use crate::parts::gauges::Goal;

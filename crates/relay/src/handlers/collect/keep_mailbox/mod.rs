@@ -189,7 +189,7 @@ impl KeepMailboxHandler<'_> {
             amounts.filter(|&it| it > self.settings.max_room).fold(amount, u64::saturating_add)
         };
         amount <= self.settings.max_room
-            || record().is_some_and(|it| with_rivals() <= it.channel.newest_state().balances.host)
+            || record().is_some_and(|it| with_rivals() <= it.channel.room())
     }
 
     /// An irrevocable lock has arrived. Tells whether the relay keeps it for a claim.

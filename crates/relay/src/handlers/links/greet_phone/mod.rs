@@ -44,13 +44,13 @@ impl GreetPhoneHandler<'_> {
         if hello.restore {
             self.send_backup().send_backup(connection, hello.backup_start);
         } else {
-            self.take_word_on_draft(connection, their_state, hello.has_signed_next);
+            self.take_word_on_draft(connection, their_state, hello.signed_ahead);
             // The phone must store each outcome before it signs the hold away, or calls it saved.
             let (steps, standing): (Vec<_>, Vec<_>) =
                 news.into_iter().partition(|it| matches!(it, ToPhone::Step(_) | ToPhone::Saved(_)));
             standing.iter().for_each(|message| self.sessions[&connection].tell(message));
             self.sessions[&connection].tell_endings(
-                their_state.saturating_add(hello.has_signed_next.into()),
+                their_state.saturating_add(hello.signed_ahead.into()),
                 &self.channels,
                 &self.mail,
                 &self.payments,
@@ -59,6 +59,10 @@ impl GreetPhoneHandler<'_> {
             steps.iter().for_each(|message| self.sessions[&connection].tell(message));
             self.claim_letters().show_mailbox(connection);
             self.sessions[&connection].agenda_mut().set_presigned(hello.presigned);
+            if let Some(hash) = hello.hash_ahead {
+                let state = their_state.saturating_add(2);
+                self.sessions[&connection].agenda_mut().on_hash_ahead(state, hash);
+            }
             if hello.lacks_offers {
                 self.sessions[&connection].tell(&ToPhone::OffersMissed);
             }
@@ -82,7 +86,7 @@ impl GreetPhoneHandler<'_> {
     }
 
     /// An old copy of the wallet has no say on a draft, and would sign none.
-    fn take_word_on_draft(&mut self, connection: ConnectionId, state: StateNumber, more: bool) {
+    fn take_word_on_draft(&mut self, connection: ConnectionId, state: StateNumber, more: u8) {
         let (signed, now_ms) = (state.saturating_add(more.into()), self.context.now_ms);
         let channel = self.sessions[&connection].tag().and_then(|tag| self.channels.open(&tag));
         if channel.is_some_and(|it| signed < it.publishable().state.number) {
@@ -103,6 +107,7 @@ impl GreetPhoneHandler<'_> {
             self.recent,
         );
         self.invite_splice().invite_in_greeting(connection);
+        self.update_channel().draft_blank(connection);
         self.sessions[&connection].welcome(&self.channels, &self.mail, self.context.now_ms);
         self.sessions[&connection].follow_greeting_in_brief(&self.payments);
     }

@@ -52,7 +52,7 @@ impl UpdateChannelHandler<'_> {
         Ok(())
     }
 
-    fn on_update(&mut self, Completed { changes, revoked, secret }: &Completed) {
+    fn on_update(&mut self, Completed { changes, revoked, secret, .. }: &Completed) {
         self.channels.on_revoked(revoked, secret);
         // Letters that move do not hold a deposit up in vain.
         self.patience.set_waited_ms(0);

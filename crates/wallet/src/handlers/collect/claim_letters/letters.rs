@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use tallyfern_channel::Violation;
+use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::payment::Letter;
 
 use crate::borrows::ClaimLettersHandler;
-use crate::records::home::Claims;
+use crate::records::home::{Claims, Home};
 
 impl ClaimLettersHandler<'_> {
     pub fn on_letter(&mut self, letter: &Letter) -> Result<(), Violation> {
@@ -43,8 +44,7 @@ impl ClaimLettersHandler<'_> {
     fn name_sales(&mut self) {
         let home = self.conversation().trading_session().and(self.channels.usable_home());
         let Some(home) = home else { return };
-        let is_cancelled = home.claims == Claims::Refused;
-        let locked = if is_cancelled { &[][..] } else { &home.channel.newest_state().claims };
+        let locked = locked_claims(home);
         let accepted = self.sales().accepted_sales();
         // A payer's reckoning of the height may run a little ahead.
         let life = MAX_EXPIRY_BLOCKS + self.directory.margins.cutoff_blocks();
@@ -68,12 +68,15 @@ impl ClaimLettersHandler<'_> {
         else {
             return;
         };
-        // A letter in a claim lock needs its release only if that is cancelled.
-        let claimed = home.channel.newest_state().claimed_hashes();
-        let claimed: BTreeSet<_> =
-            claimed.copied().filter(|_| home.claims != Claims::Refused).collect();
+        let claimed =
+            BTreeSet::from_iter(locked_claims(home).iter().flat_map(|it| &it.hashes).copied());
         for release in self.link.talk().inbox.release_all_but(&claimed) {
             self.link.say(&release);
         }
     }
+}
+
+/// A letter in a claim lock needs its release only if that is blank or cancelled.
+fn locked_claims(home: &Home) -> &[ClaimLock] {
+    if home.claims == Claims::Refused { &[] } else { home.channel.newest().backed_claims() }
 }

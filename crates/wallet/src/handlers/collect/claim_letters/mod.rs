@@ -30,6 +30,11 @@ impl ClaimLettersHandler<'_> {
         }
         match (home.claims, self.heights().height()) {
             _ if session.answers.has_answered(number) => {}
+            // R4: the relay has not backed the locks, so no preimage would open them.
+            (Claims::Untouched, _) if home.channel.current().is_blank => {
+                self.channels.note_claims(Claims::Refused);
+                self.decide_claims();
+            }
             // It has signed on an old height. The lock would stand until towers are back.
             (Claims::Untouched, None) if self.heights().has_lost_towers() => {
                 self.channels.note_claims(Claims::Refused);

@@ -21,8 +21,8 @@ use crate::timing::HEIGHT_KEPT_MS;
 const LIFE_TO_GUESS: Height = 8;
 /// A newer height is worth a write when a guess from the stored one is this far out.
 const DRIFT_BLOCKS: Height = 2;
-/// A guess of the update that also ends a few holds.
-const PRESIGNED_BYTES: usize = 250;
+/// A guess of the update that also ends a few holds, and the hash for the state after it.
+const PRESIGNED_BYTES: usize = 282;
 
 impl OfferPaymentHandler<'_> {
     pub fn remember_height(&mut self) {
@@ -47,7 +47,7 @@ impl OfferPaymentHandler<'_> {
     /// The rest of a long outbox waits for the greeting, which shows how wide the link is.
     pub fn offer_early(&mut self, hello: &mut Hello) {
         if self.add_early_offers(hello).is_none() {
-            (hello.offers, hello.presigned) = (Vec::new(), None);
+            (hello.offers, hello.presigned, hello.hash_ahead) = (Vec::new(), None, None);
         }
         let hashes = hello.offers.iter().map(|it| it.offer.face.hash).collect();
         self.offered_early.replace(hashes);
@@ -109,6 +109,11 @@ impl OfferPaymentHandler<'_> {
         offered.first()?;
         hello.presigned = self.payments().presigned_with(&offered, true).map(Box::new);
         let fits = |hello: &Hello| codec::encode(hello).len() <= most_bytes;
+        let channel = self.channels.channel().filter(|_| hello.presigned.is_some());
+        hello.hash_ahead = channel.map(|it| it.hash_behind_proposal());
+        if !fits(hello) {
+            hello.hash_ahead = None;
+        }
         // Without the guess they take a round trip more, but still wait for no claim.
         if !fits(hello) {
             hello.presigned = None;

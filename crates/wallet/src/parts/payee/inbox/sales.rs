@@ -14,6 +14,11 @@ type Sale = (Vec<PaymentHash>, Extent);
 type NamedSale = (Vec<PaymentHash>, (Extent, Goods));
 
 impl Inbox {
+    /// Whether the relay has been told that the letter belongs to a sale.
+    pub fn is_named(&self, hash: &PaymentHash) -> bool {
+        self.named.contains_key(hash)
+    }
+
     /// `accepted` are the sales that the phone knows from their codes. Their buyers cannot add to those.
     /// A lost phone may have accepted any note that expires by `forgotten_until`.
     fn sales(&self, accepted: Vec<Sale>, forgotten_until: Height) -> Vec<NamedSale> {
