@@ -34,7 +34,7 @@ fn a_split_for_a_wrong_guess_spends_a_commitment_only_if_that_has_no_seal() {
 }
 
 /// A new channel, or a splice of `old`: the host's side and the guest's.
-fn make(kind: ChannelKind, old: Option<&Both>, number: u8) -> Both {
+pub fn make(kind: ChannelKind, old: Option<&Both>, number: u8) -> Both {
     let mut stakes = [(BALANCES, host_cost(kind, BALANCES, 2)), (5000, 5000)].into_iter().zip(0..);
     let [host, guest] = [(); 2].map(|()| {
         let ((balance, worth), side) = stakes.next().unwrap();
@@ -54,7 +54,7 @@ fn make(kind: ChannelKind, old: Option<&Both>, number: u8) -> Both {
     [host.channel, guest.sign(fund).unwrap().0.channel]
 }
 
-type Both = [tallyfern_channel::Channel; 2];
+pub type Both = [tallyfern_channel::Channel; 2];
 
 #[test]
 fn a_phone_guesses_nothing_in_an_unsealed_channel_until_that_is_spliced() {
@@ -70,7 +70,7 @@ fn claiming(payments: std::ops::Range<u32>, claim_end: Option<ClaimEnd>) -> Chan
     Changes { claim_end, claims: vec![claim(payments, 100)], ..Changes::default() }
 }
 
-fn reply(channel: &mut tallyfern_channel::Channel, step: Step) -> Option<Step> {
+pub fn reply(channel: &mut tallyfern_channel::Channel, step: Step) -> Option<Step> {
     channel.receive(step, |_| Ok(())).unwrap().reply
 }
 
@@ -129,7 +129,7 @@ fn a_guest_cannot_change_the_hash_that_a_draft_rests_on() {
 }
 
 #[test]
-fn a_guest_signs_no_claim_lock_without_the_hosts_successes_and_keeps_them() {
+fn a_guest_takes_all_of_a_drafts_successes_or_none_and_keeps_them() {
     let [mut host, mut guest] = make(Phone, None, 1);
     let claims = vec![claim(0..1, 100), claim(1..2, 50_000), claim(2..400, 100)];
     let step = host.draft(Changes { claims, ..Changes::default() }, None).unwrap();

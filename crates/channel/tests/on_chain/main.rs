@@ -1,5 +1,6 @@
 //! Channel transactions on a chain that checks them with Bitcoin Core's script interpreter.
 
+mod blanks;
 mod breaches;
 mod closes;
 mod early_splits;

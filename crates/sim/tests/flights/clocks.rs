@@ -27,7 +27,7 @@ fn it_is_paid_as_quickly_and_its_payments_live_as_long() {
         world.wake(PAYEE);
         wait(&mut world, |world| shown!(world, PAYEE, Received) > round);
         let welcomes = down.times(is_welcome);
-        assert_eq!((welcomes.len(), (world.now_ms() - welcomes[0]) / rtt_ms), (1, 3), "{by_ms}");
+        assert_eq!((welcomes.len(), (world.now_ms() - welcomes[0]) / rtt_ms), (1, 2), "{by_ms}");
         world.run_until_quiet();
         assert_eq!(shown!(world, PAYEE, Saved), round + 1);
         let life = last_expiry(&world, PAYEE) - world.height();

@@ -14,4 +14,5 @@ mod releases;
 mod room;
 mod scene;
 mod syncs;
+mod short_way;
 mod waits;

@@ -105,6 +105,10 @@ pub fn is_claim_draft(message: &ToPhone) -> bool {
     matches!(message, ToPhone::Draft(step) if !step.changes.as_ref().unwrap().claims.is_empty())
 }
 
+pub fn has_blank_locks(message: &ToPhone) -> bool {
+    is_claim_draft(message) && matches!(message, ToPhone::Draft(step) if step.successes.is_empty())
+}
+
 pub fn is_welcome(message: &ToPhone) -> bool {
     matches!(message, ToPhone::Welcome(_))
 }
@@ -117,11 +121,21 @@ pub fn is_reveal(message: &ToRelay) -> bool {
     matches!(message, ToRelay::Upload(upload) if upload.reveal.is_some())
 }
 
-/// The payee wakes, and sleeps again without having seen the draft of its claim.
+/// The payee wakes, and sleeps again without having seen the draft of its locked payments. It is made
+/// to refuse a blank draft before that.
 pub fn miss_draft(world: &mut World) {
+    let is_over = Rc::new(Cell::new(false));
+    let seen = is_over.clone();
+    world.rewrite(DOWN, move |all: &mut Vec<ToPhone>| {
+        for message in all.iter_mut().filter(|it| !seen.get() && has_blank_locks(it)) {
+            let ToPhone::Draft(step) = message else { continue };
+            step.changes.as_mut().unwrap().claims[0].amount -= 1;
+        }
+    });
     world.wake(PAYEE);
-    lose(world, DOWN, is_draft);
+    lose(world, DOWN, |it| is_draft(it) && !has_blank_locks(it));
     world.sleep(PAYEE);
+    is_over.set(true);
 }
 
 /// The payee wakes and signs the draft of its claim, and its relay does not hear of that.

@@ -1,4 +1,5 @@
-//! How long a merchant waits, in halves of a round trip. A phone that wakes waits eight, from its hello.
+//! How long a merchant waits, in halves of a round trip. From its hello, a phone that wakes waits six,
+//! or eight if it has no blank draft.
 
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::Event;
@@ -10,6 +11,7 @@ const RTT_MS: u64 = 400;
 const HALF_MS: u64 = RTT_MS / 2;
 const SERVERS_MS: u64 = 150;
 const WAKING: u64 = 8;
+const SHORT_WAY: u64 = 6;
 /// Several, so that their payments come at any moment of the merchant's round trip.
 const CUSTOMERS: [usize; 5] = [0, 2, 4, 6, 8];
 
@@ -56,11 +58,11 @@ impl Shop {
 }
 
 #[test]
-fn a_merchant_that_wakes_waits_four_round_trips() {
+fn a_merchant_that_wakes_waits_three_round_trips() {
     let mut shop = Shop::new();
     shop.sell(10, 170);
     shop.world.run_until_quiet();
-    assert_eq!(shop.longest_wait(), WAKING);
+    assert_eq!(shop.longest_wait(), SHORT_WAY);
 }
 
 /// A payment that just misses a draft, or finds the merchant idle, waits a round trip before its own seven halves.
@@ -115,7 +117,7 @@ fn a_merchant_that_slept_through_the_end_of_its_own_payment_waits_no_longer() {
     shop.world.wake(PAYER);
     shop.sell(5, 170);
     shop.world.run_until_quiet();
-    assert_eq!(shop.longest_wait(), WAKING);
+    assert_eq!(shop.longest_wait(), SHORT_WAY);
 }
 
 #[test]
