@@ -4,7 +4,7 @@
 //! *blank:* no preimage opens it, and it can only go back to the host. The host either *backs* it when
 //! it signs the state, or signs the state blank and cancels the lock in the next.
 
-use tallyfern_wire::channel::{Changes, ClaimLock, Side, Step};
+use tallyfern_wire::channel::{Changes, Side, Step};
 use tallyfern_wire::crypto::Signature;
 use tallyfern_wire::{Amount, RevocationHash, StateNumber};
 
@@ -42,40 +42,37 @@ impl Channel {
         self.last_backed_draft.unwrap_or(self.state().number + 2)
     }
 
-    /// On the host. A blank draft follows the last complete state, or a proposal that the guest can
-    /// sign and revoke for at once. Neither may have claim locks.
+    /// On the host. A blank draft follows what any draft may, unless that is blank too. It may also
+    /// follow a proposal that the guest can sign and revoke for at once, if no claim lock stands.
     pub fn may_draft_blank(&self) -> bool {
-        let is_next = match &self.updates {
-            Updates::None => true,
-            Updates::Pending(proposal) => proposal.next.their_splits.is_some(),
-            Updates::Draft(_) | Updates::Both { .. } => false,
-        };
-        (is_next && self.side == Side::Host && self.terms.kind.has_joint_successes())
-            && self.live_states().all(|live| live.state.claims.is_empty())
+        let follows_proposal = matches!(&self.updates, Updates::Pending(it) if it.next.their_splits.is_some())
+            && self.live_states().all(|live| live.state.claims.is_empty());
+        (self.side == Side::Host && self.terms.kind.has_joint_successes())
+            && (self.draft_base().is_some() || follows_proposal)
+            && self.live_states().all(|live| !live.is_blank)
             // A withdrawn draft's successes would fit a blank one with the same number and locks.
             && self.newest_state().number >= self.last_backed_draft()
     }
 
-    /// As `plan_draft`. Behind a proposal it needs the guest's `hash_ahead`.
+    /// As `plan_draft`.
     pub fn plan_blank_draft(
         &mut self,
-        claims: Vec<ClaimLock>,
+        changes: Changes,
         hash_ahead: Option<RevocationHash>,
     ) -> Result<(), Violation> {
         let hash = if self.updates.is_empty() { Some(self.their_next_hash) } else { hash_ahead };
-        let hash = hash.filter(|_| self.may_draft_blank() && !claims.is_empty());
+        let hash = hash.filter(|_| self.may_draft_blank() && !changes.claims.is_empty());
         let draft =
-            self.begin_blank(claims, hash.ok_or(Violation("a blank draft out of turn"))?)?;
+            self.begin_blank(changes, hash.ok_or(Violation("a blank draft out of turn"))?)?;
         self.updates.replace_draft(Some(draft));
         Ok(())
     }
 
     fn begin_blank(
         &self,
-        claims: Vec<ClaimLock>,
+        changes: Changes,
         their_hash: RevocationHash,
     ) -> Result<Box<Pending>, Violation> {
-        let changes = Changes { claims, ..Changes::default() };
         let mut draft = self.begin_after(self.newest_state(), their_hash, changes)?;
         draft.next.is_blank = true;
         Ok(draft)
@@ -122,7 +119,7 @@ impl Channel {
         hosts_hash: RevocationHash,
     ) -> Result<Step, Violation> {
         require(self.may_sign_ahead(&step), "a step skips a state")?;
-        let mut draft = self.begin_blank(step.changes.unwrap_or_default().claims, hosts_hash)?;
+        let mut draft = self.begin_blank(step.changes.unwrap_or_default(), hosts_hash)?;
         if let Some(splits) = step.splits {
             draft.digests(&self.terms).check_splits(self.their_key(), &splits)?;
             draft.next.their_splits = Some(splits);

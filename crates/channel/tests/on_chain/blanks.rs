@@ -34,7 +34,7 @@ fn talk([host, guest]: &mut Both, mut step: Step) {
 
 fn signed_blank_draft() -> (Both, Step) {
     let [mut host, mut guest] = make(Phone, None, 1);
-    host.plan_blank_draft(locks(), None).unwrap();
+    host.plan_blank_draft(claiming(), None).unwrap();
     let signature = reply(&mut guest, host.sign_draft()).unwrap();
     ([stored(&host), stored(&guest)], signature)
 }
@@ -78,7 +78,7 @@ fn no_state_is_drafted_blank_whose_withdrawn_draft_had_successes() {
     let mut both = make(Phone, None, 1);
     both[0].draft(claiming(), None).unwrap();
     both[0].withdraw_draft();
-    assert!(stored(&both[0]).plan_blank_draft(locks(), None).is_err());
+    assert!(stored(&both[0]).plan_blank_draft(claiming(), None).is_err());
     let step = both[0].propose(holding(7), None).unwrap();
     talk(&mut both, step);
     assert!(both[0].may_draft_blank());
@@ -105,7 +105,7 @@ fn two_ahead(is_hash_true: bool) -> Both {
     let (guess, hash) = (guest.presign(holding(7)), guest.hash_behind_proposal());
     let proposal = host.propose(holding(7), guess.as_ref()).unwrap();
     let (mut lied_to, hosts_hash) = (guest.clone(), host.hash_ahead().1);
-    host.plan_blank_draft(locks(), Some(hash)).unwrap();
+    host.plan_blank_draft(claiming(), Some(hash)).unwrap();
     assert!(lied_to.sign_ahead(host.sign_draft(), hosts_hash).is_err(), "it lacks the proposal");
     reply(&mut guest, proposal);
     guest.sign_ahead(host.sign_draft(), hosts_hash).unwrap();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tallyfern_channel::Channel;
+use tallyfern_channel::{Channel, LiveState};
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::upgrade::{self, Dropped};
 use tallyfern_wire::{Amount, Height, PhoneId, RelayId};
@@ -94,7 +94,10 @@ impl ChannelRecord {
 
     /// Whether no height or transaction matters to it, but the spend of its funding.
     pub fn is_resting(&self) -> bool {
-        self.is_open() && (!self.has_claims() || self.channel.has_blank_draft())
+        // Nothing rests on a blank draft, and nobody can publish it.
+        let is_signed_or_backed = |it: &&LiveState| !it.is_blank || it.their_commitment.is_some();
+        let mut live = self.channel.live_states().filter(is_signed_or_backed);
+        self.is_open() && live.all(|it| it.state.claims.is_empty())
     }
 
     /// Open, or still expected to open.

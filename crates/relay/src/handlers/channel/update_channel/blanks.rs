@@ -1,7 +1,8 @@
 //! Blank drafts: sent with the letters, and signed once the locks upstream have come or failed (R32).
 
 use tallyfern_channel::{Channel, Violation, require};
-use tallyfern_wire::{Amount, ConnectionId};
+use tallyfern_wire::channel::{Changes, ClaimLock};
+use tallyfern_wire::{Amount, ConnectionId, Tag};
 
 use crate::borrows::UpdateChannelHandler;
 use crate::handlers::collect::claim_letters::Backing;
@@ -13,33 +14,45 @@ const DRAFT_PART: Amount = 16;
 const MOST_BUDGETS: Amount = 2;
 
 impl UpdateChannelHandler<'_> {
-    /// Saves the payee a round trip, as it can sign along with its releases.
+    /// For a greeting that has no other draft, and behind a proposal that the phone can sign at once.
     pub fn draft_blank(&mut self, connection: ConnectionId) {
+        let Some(tag) = self.sessions[&connection].tag() else { return };
+        let has_no_claims = |it: &Channel| it.newest_state().claims.is_empty();
+        if self.channels.open(&tag).is_some_and(has_no_claims) {
+            let claims = self.blank_claims(connection, tag);
+            if !claims.is_empty() {
+                self.send_blank_draft(connection, tag, Changes { claims, ..Changes::default() });
+            }
+        }
+    }
+
+    /// They save the payee a round trip, as it can sign along with its releases.
+    pub(super) fn blank_claims(&mut self, connection: ConnectionId, tag: Tag) -> Vec<ClaimLock> {
         let (session, now_ms) = (&self.sessions[&connection], self.context.now_ms);
-        let is_able = session.letters().fresh().is_some()
-            && session.presence().allows_claims()
+        // An offer would wait for the locks too.
+        let is_able = (!session.shown().is_empty() && session.agenda().offer_count() == 0)
+            && (session.presence().allows_claims() && !self.pace.is_waiting(connection))
             && matches!(session.splice(), Splice::NotBefore(_))
-            && session.agenda().offer_count() == 0
-            && self.chain.is_fresh(now_ms);
-        let takes_it = |it: &&Channel| it.may_draft_blank() && session.may_draft(it, now_ms);
-        let tag =
-            session.tag().filter(|tag| is_able && !self.channels.is_unfunded(tag, self.recent));
-        let Some((tag, room)) =
-            tag.and_then(|tag| Some((tag, self.channels.open(&tag).filter(takes_it)?.room())))
-        else {
-            return;
-        };
+            && (self.chain.is_fresh(now_ms) && !self.channels.is_unfunded(&tag, self.recent));
+        let takes_it =
+            |it: &&Channel| is_able && it.may_draft_blank() && session.may_draft(it, now_ms);
+        let Some(channel) = self.channels.open(&tag).filter(takes_it) else { return Vec::new() };
+        let (room, is_behind_claim) = (channel.room(), !channel.newest_state().claims.is_empty());
         let standing = self.channels.blanks_mut().total_at(self.chain.height());
         let most = self.budget().for_blank_locks().saturating_sub(standing) / DRAFT_PART;
-        let claims = self.claim_letters().batch_blanks(connection, room.min(most));
-        if claims.is_empty() {
-            return;
-        }
+        self.claim_letters().batch_blanks(connection, room.min(most), is_behind_claim)
+    }
+
+    pub(super) fn send_blank_draft(
+        &mut self,
+        connection: ConnectionId,
+        tag: Tag,
+        changes: Changes,
+    ) {
         let session = &mut self.sessions[&connection];
-        session.letters_mut().end_fresh();
         session.letters_mut().stop_awaiting_backing();
         let planned =
-            self.channels.update(&tag).plan_blank_draft(claims, session.agenda().hash_ahead());
+            self.channels.update(&tag).plan_blank_draft(changes, session.agenda().hash_ahead());
         planned.expect("every part was checked against the channel's rules");
         self.send_planned_draft(connection, tag);
     }
@@ -53,6 +66,9 @@ impl UpdateChannelHandler<'_> {
         let Some(channel) = self.channels.open(&tag).filter(|it| it.has_blank_draft()) else {
             return Ok(());
         };
+        if self.awaits_reveal(channel) {
+            return Ok(());
+        }
         require(channel.pending_changes().is_none(), "a step skips a state")?;
         let claims = channel.newest_state().claims.clone();
         let backing = self.claim_letters().back_blanks(connection, tag, &claims);
@@ -64,8 +80,10 @@ impl UpdateChannelHandler<'_> {
             self.channels.update(&tag).back_draft();
             self.watch_claims().watch_claim_deadline(tag);
             self.gauges.claims_mut().short += 1;
+            self.sessions[&connection].letters_mut().on_blank_backed();
         } else if self.may_sign_blank(claims.iter().map(|claim| claim.amount).sum()) {
             self.gauges.claims_mut().missed += 1;
+            self.sessions[&connection].letters_mut().on_blank_failed(self.context.now_ms);
         } else {
             let cause = "its phone has signed a blank lock, and too many of those stand";
             self.close_channel().force_close(tag, cause);

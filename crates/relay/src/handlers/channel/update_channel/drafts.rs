@@ -79,16 +79,16 @@ impl UpdateChannelHandler<'_> {
         let (number, is_blank) = (channel.newest_state().number, channel.has_blank_draft());
         let (changes, hash) = channel.withdraw_draft().expect("it has one");
         self.sessions[&connection].agenda_mut().on_draft_withdrawn(number, hash, &changes);
-        if is_blank {
-            // It has taken no letter.
-            return;
-        }
         for hold in &changes.added {
             self.decide_payment().unadmit(hold.hash);
             // A new session has had no offer but those in its hello.
             if self.sessions[&connection].is_greeted() {
                 self.sessions[&connection].tell(&ToPhone::LookAgain(hold.hash));
             }
+        }
+        // A blank draft has taken no letter.
+        if is_blank {
+            return;
         }
         self.watch_claims().unwatch_claim_deadlines(tag, &changes.claims);
         let phone = self.sessions[&connection].phone();
@@ -107,9 +107,9 @@ impl UpdateChannelHandler<'_> {
     }
 
     pub fn on_draft_refused(&mut self, connection: ConnectionId, state: StateNumber) {
-        // Any stranger's letter can spoil a blank draft, and no second one follows.
-        if !self.open_channel(connection).is_some_and(Channel::has_blank_draft) {
-            self.sessions[&connection].presence_mut().turn_wary(self.context.now_ms);
+        match self.open_channel(connection).is_some_and(Channel::has_blank_draft) {
+            true => self.sessions[&connection].letters_mut().on_blank_failed(self.context.now_ms),
+            false => self.sessions[&connection].presence_mut().turn_wary(self.context.now_ms),
         }
         self.withdraw_draft(connection, state.saturating_sub(1));
     }
@@ -133,7 +133,7 @@ impl UpdateChannelHandler<'_> {
     }
 
     /// Whether the draft settles locks whose preimages the relay lacks.
-    fn awaits_reveal(&self, channel: &Channel) -> bool {
+    pub(super) fn awaits_reveal(&self, channel: &Channel) -> bool {
         let settles = |it: &Changes| it.claim_end == Some(ClaimEnd::Settled);
         channel.draft_changes().is_some_and(settles)
             && !self.mail.is_revealed(channel.terms().tag(), &channel.publishable().state)

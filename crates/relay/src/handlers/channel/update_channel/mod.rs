@@ -73,13 +73,22 @@ impl UpdateChannelHandler<'_> {
         let is_alone = (claim_end == Some(ClaimEnd::Cancelled) && !is_blank)
             && (locks > 0 || session.agenda().offer_count() > 0);
         let may_claim = !is_alone && (is_decided || self.may_claim_behind(connection, state));
-        if self.sessions[&connection].is_gathering(self.effects) {
+        // A greeting that ends no claim may invite a splice instead, or have a proposal first.
+        let is_its_turn = self.sessions[&connection].is_ready() || claim_end.is_some();
+        let blanks =
+            if may_claim && is_its_turn { self.blank_claims(connection, tag) } else { Vec::new() };
+        let has_blanks = !blanks.is_empty();
+        if !has_blanks && self.sessions[&connection].is_gathering(self.effects) {
             return;
         }
         funds += if claim_end == Some(ClaimEnd::Settled) { claimed } else { 0 };
-        let mut changes = Changes { claim_end, ..Changes::default() };
+        let mut changes = Changes { claim_end, claims: blanks, ..Changes::default() };
         let is_funded = !self.channels.is_unfunded(&tag, self.recent);
-        if is_funded && may_claim && self.sessions[&connection].presence().allows_claims() {
+        if !has_blanks
+            && is_funded
+            && may_claim
+            && self.sessions[&connection].presence().allows_claims()
+        {
             changes.claims = self.claim_letters().batch_claims(connection, tag, room);
             self.gauges.claims_mut().long += u64::from(!changes.claims.is_empty());
         }
@@ -130,7 +139,9 @@ impl UpdateChannelHandler<'_> {
         // A proposal to a phone that has fallen asleep would stand in the way of its next wake.
         let is_there = !changes.added.is_empty()
             || self.sessions[&connection].presence().is_there(self.context.now_ms);
-        if !may_bind || (may_draft && !(is_there && changes.claims.is_empty())) {
+        if has_blanks {
+            self.send_blank_draft(connection, tag, changes);
+        } else if !may_bind || (may_draft && !(is_there && changes.claims.is_empty())) {
             self.send_draft(connection, tag, changes);
         } else {
             let to = Counterparty::Phone(connection);

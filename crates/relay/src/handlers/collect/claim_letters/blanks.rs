@@ -7,6 +7,7 @@ use tallyfern_wire::{Amount, ConnectionId, Tag};
 
 use crate::borrows::ClaimLettersHandler;
 use crate::effects::Timer;
+use crate::parts::mail::Mail;
 
 /// What the relay does with a blank draft that the phone has signed.
 #[derive(Clone, Copy, PartialEq)]
@@ -18,18 +19,30 @@ pub(crate) enum Backing {
 }
 
 impl ClaimLettersHandler<'_> {
-    /// Locks for the letters that the phone is about to release, or none. No letter is taken.
-    pub fn batch_blanks(&self, connection: ConnectionId, most: Amount) -> Vec<ClaimLock> {
+    /// Locks for the letters that are locked or likely to be, if that saves any of them a wait. No
+    /// letter is taken.
+    pub fn batch_blanks(
+        &self,
+        connection: ConnectionId,
+        most: Amount,
+        is_behind_claim: bool,
+    ) -> Vec<ClaimLock> {
         let (session, now_ms) = (&self.sessions[&connection], self.context.now_ms);
-        let mailbox = self.mail.mailbox(session.phone());
-        let fresh = session.letters().fresh().into_iter().flatten();
-        let mut letters = Vec::from_iter(fresh.filter_map(|hash| mailbox.get(hash)));
-        // An urgent letter must not wait behind a miss.
-        if !letters.iter().all(|it| it.is_idle() && self.has_blank_lead(it.letter.face)) {
+        let (letters, mailbox) = (session.letters(), self.mail.mailbox(session.phone()));
+        // A busy payee's next draft comes soon, and the latest letters' locks would hold this one up.
+        let least_age_ms = if is_behind_claim { self.usual_lock_ms() } else { 0 };
+        let likely = session.likely_letters(least_age_ms, now_ms).unwrap_or_default();
+        let may_get_lock = |it: &&Mail| {
+            letters.is_ready(it.letter.face)
+                || (self.peers.reaches(it.origin, now_ms) && !letters.is_doubted(it.origin))
+        };
+        let free = likely.iter().filter_map(|it| mailbox.get(it)).filter(|it| it.claim.is_none());
+        let mut faces = Vec::from_iter(free.filter(may_get_lock).map(|it| it.letter.face));
+        // An urgent letter must not wait behind a miss, and a sale's notes go only together.
+        let is_plain = |it: &Face| self.has_blank_lead(*it) && !letters.is_in_a_sale(&it.hash);
+        if !faces.iter().all(is_plain) || faces.iter().all(|&it| letters.is_ready(it)) {
             return Vec::new();
         }
-        letters.retain(|it| self.peers.reaches(it.origin, now_ms));
-        let mut faces = Vec::from_iter(letters.iter().map(|it| it.letter.face));
         faces.sort_by_key(|it| it.expiry);
         let mut batch = ClaimBatch::new(self.settings.margins());
         if total(&faces) > most || !batch.has_places(&faces) {
