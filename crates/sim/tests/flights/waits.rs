@@ -65,7 +65,7 @@ fn a_merchant_that_wakes_waits_three_round_trips() {
     assert_eq!(shop.longest_wait(), SHORT_WAY);
 }
 
-/// A payment that just misses a draft, or finds the merchant idle, waits a round trip before its own seven halves.
+/// A payment that just misses a draft waits a round trip before its own five halves.
 #[test]
 fn a_merchant_that_stays_awake_waits_at_most_half_a_round_trip_more() {
     for gap_ms in [30, 170, 530, 1130, 5000, 200_000] {
@@ -74,7 +74,7 @@ fn a_merchant_that_stays_awake_waits_at_most_half_a_round_trip_more() {
         shop.world.run_until_quiet();
         shop.sell(if gap_ms < 5000 { 40 } else { 3 }, gap_ms);
         let wait = shop.longest_wait();
-        assert!(wait <= WAKING + 1, "{wait} halves, with a payment every {gap_ms} ms");
+        assert!(wait <= SHORT_WAY + 1, "{wait} halves, with a payment every {gap_ms} ms");
     }
 }
 
@@ -89,7 +89,8 @@ fn a_busy_merchant_that_naps_waits_no_longer_than_one_that_wakes() {
         shop.sell(5, 170);
         shop.world.run_for(2000);
         shop.ids.drain(..10);
-        assert_eq!(shop.longest_wait(), WAKING, "{nap_ms} ms");
+        let wait = shop.longest_wait();
+        assert!(wait <= WAKING, "{wait} halves, after {nap_ms} ms");
     }
 }
 

@@ -131,7 +131,11 @@ fn two_dead_groups_are_dialled_at_one_wake_and_then_cost_nothing_until_they_are_
         let (usual, _) = collect(&mut world);
         kill(&mut world, dead);
         let (first, used) = collect(&mut world);
-        assert!(first <= usual + 3 && used == [dead].into(), "{first} round trips, to {used:?}");
+        // Its greeting has no height, and so no blank draft.
+        assert!(
+            first <= usual + 1 + 3 && used == [dead].into(),
+            "{first} round trips, to {used:?}"
+        );
         assert_eq!(collect(&mut world), (usual, [dead].into()));
         world.run_for(RECHECK_MS);
         assert_eq!(collect(&mut world), (usual, [dead].into()));

@@ -36,7 +36,7 @@ fn a_payment_is_taken_at_its_cutoff_and_refunded_one_block_later() {
 }
 
 #[test]
-fn paying_takes_two_round_trips_beside_the_dial_and_being_paid_four() {
+fn paying_takes_two_round_trips_beside_the_dial_and_being_paid_three() {
     const RTT_MS: u64 = 400;
     let mut world = World::new(Shape { phone_rtt_ms: RTT_MS, replicas: 3, ..Shape::default() });
     let round_trips = |world: &mut World, phone, is_done: fn(&Event) -> bool| {
@@ -53,7 +53,7 @@ fn paying_takes_two_round_trips_beside_the_dial_and_being_paid_four() {
     world.run_for(600_000);
     world.pay(0, 1, AMOUNT, Expiry::After(43_200)).unwrap();
     assert_eq!(round_trips(&mut world, 0, |event| matches!(event, Event::Saved { .. })), 1 + 2);
-    assert_eq!(round_trips(&mut world, 1, |event| matches!(event, Event::Received { .. })), 1 + 4);
+    assert_eq!(round_trips(&mut world, 1, |event| matches!(event, Event::Received { .. })), 1 + 3);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use tallyfern_channel::{Channel, Violation, require};
 use tallyfern_wire::channel::{Changes, ClaimLock};
+use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::{Amount, ConnectionId, Tag};
 
 use crate::borrows::UpdateChannelHandler;
@@ -18,12 +19,21 @@ impl UpdateChannelHandler<'_> {
     pub fn draft_blank(&mut self, connection: ConnectionId) {
         let Some(tag) = self.sessions[&connection].tag() else { return };
         let has_no_claims = |it: &Channel| it.newest_state().claims.is_empty();
-        if self.channels.open(&tag).is_some_and(has_no_claims) {
-            let claims = self.blank_claims(connection, tag);
-            if !claims.is_empty() {
-                self.send_blank_draft(connection, tag, Changes { claims, ..Changes::default() });
-            }
+        if !self.channels.open(&tag).is_some_and(has_no_claims) {
+            return;
         }
+        let claims = self.blank_claims(connection, tag);
+        if claims.is_empty() {
+            return;
+        }
+        let (channel, session) =
+            (&self.channels.seen(&tag).channel, &mut self.sessions[&connection]);
+        // A new proposal has brought it, but not one that the greeting repeats.
+        if channel.pending_changes().is_some() && !session.is_greeted() {
+            let (state, hash) = channel.hash_ahead();
+            session.tell(&ToPhone::HashAhead(state, hash));
+        }
+        self.send_blank_draft(connection, tag, Changes { claims, ..Changes::default() });
     }
 
     /// They save the payee a round trip, as it can sign along with its releases.
