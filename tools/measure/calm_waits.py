@@ -97,6 +97,8 @@ def play(program: Path, lines: list[Line], folder: Path | None) -> None:
         report = json.loads((out / "report.json").read_text())
         history = [json.loads(it) for it in (out / "history.jsonl").read_text().splitlines()]
     print(f"{program}: {report['violations']} violations, {report['missed']} missed")
+    if claims := report["servers"].get("claims"):
+        print(f"  batches of claims: {claims}")
     kinds = defaultdict(list)
     for kind, ms in waits(lines, history):
         kinds[kind].append(ms)

@@ -314,6 +314,15 @@ pub struct Claims {
     pub missed: u64,
 }
 
+impl Claims {
+    /// Adds what one leader has counted between two of its reports.
+    pub fn add_since(&mut self, now: Self, before: Self) {
+        self.short += now.short.saturating_sub(before.short);
+        self.long += now.long.saturating_sub(before.long);
+        self.missed += now.missed.saturating_sub(before.missed);
+    }
+}
+
 /// The phones that have long waited for their greeting, or for the payments that they woke to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Waiting {

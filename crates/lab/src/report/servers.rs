@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_admin::Holdup;
+use tallyfern_admin::{Claims, Holdup};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Servers {
     pub paid: Steps,
     pub saved: Steps,
+    #[serde(default)]
+    pub claims: Claims,
     /// By leader, of its logic's thread or its cores, over its busiest seconds.
     pub least_spare_percent: BTreeMap<String, u8>,
     /// The mean, for each node whose disk was slow.
@@ -59,6 +61,13 @@ impl Servers {
                 ("  the slowest", format!("{step}, most of all at {at} ({})", listed(nodes)))
             }));
         }
+        let Claims { short, long, missed } = self.claims;
+        lines.extend((100 * short).checked_div(short + long).map(|percent| {
+            (
+                "short way",
+                format!("{percent}% of {} batches of claims, {missed} missed", short + long),
+            )
+        }));
         let slow = self.slow_fsync_ms.iter().map(|(node, ms)| format!("{node} {ms} ms"));
         let least = self.least_spare_percent.iter().min_by_key(|&(_, percent)| percent);
         let least = least.map(|(node, percent)| format!("{percent}% at the least, at {node}"));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use tallyfern_admin::{Holdup, LeaderStatus, Role, Slowest, Status, Traffic, Wait};
+use tallyfern_admin::{Claims, Holdup, LeaderStatus, Role, Slowest, Status, Traffic, Wait};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -31,6 +31,7 @@ struct Told {
     usage: Usage,
     machine_packets: u64,
     traffic: Traffic,
+    claims: Claims,
     least_spare_percent: Option<u8>,
 }
 
@@ -50,6 +51,7 @@ impl Told {
             usage: Usage::default(),
             machine_packets: 0,
             traffic: Traffic::default(),
+            claims: Claims::default(),
             least_spare_percent: None,
         }
     }
@@ -63,8 +65,10 @@ impl Told {
         (self.answers, self.fsync_sum_ms) = (self.answers + 1, self.fsync_sum_ms + now.fsync_ms);
         if let Some((term, status)) = leader(&now) {
             let earlier = self.leading.as_ref().filter(|it| it.run == now.run).and_then(leader);
-            self.traffic.add(&match earlier.filter(|&(then, _)| then == term) {
-                Some((_, earlier)) => status.traffic.since(&earlier.traffic),
+            let earlier = earlier.filter(|&(then, _)| then == term).map(|(_, status)| status);
+            self.claims.add_since(status.claims, earlier.map(|it| it.claims).unwrap_or_default());
+            self.traffic.add(&match earlier {
+                Some(earlier) => status.traffic.since(&earlier.traffic),
                 None => status.traffic.clone(),
             });
             let spare = status.load.map(|it| it.spare_percent());
@@ -122,6 +126,8 @@ impl Inquiry {
             Vec::from_iter(self.nodes.iter().map(|(&node, it)| (name(node), it.typical())));
         let mut all = Traffic::default();
         self.nodes.values().for_each(|told| all.add(&told.traffic));
+        let mut claims = Claims::default();
+        self.nodes.values().for_each(|told| claims.add_since(told.claims, Claims::default()));
         let steps = |wait: fn(&Traffic) -> &Wait| {
             let by_relay = self.nodes.iter().filter_map(|(node, told)| match node {
                 Node::Replica(relay, _) => Some((*relay, wait(&told.traffic))),
@@ -140,6 +146,7 @@ impl Inquiry {
         Servers {
             paid: steps(|it| &it.paid),
             saved: steps(|it| &it.saved),
+            claims,
             least_spare_percent: self.nodes.iter().filter_map(spare).collect(),
             slow_fsync_ms: slow_disks.map(|(name, it)| (name.clone(), it.fsync_ms)).collect(),
             hosts: self.hosts(cluster),

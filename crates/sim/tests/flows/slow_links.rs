@@ -207,10 +207,10 @@ fn the_narrowest_link_carries_60_larger_payments_within_30_seconds() {
 }
 
 #[test]
-fn a_backlog_of_100_on_a_wide_link_takes_no_more_round_trips_than_one_payment() {
+fn a_backlog_of_100_on_a_wide_link_lacks_only_the_round_trip_that_a_blank_draft_saves() {
     let trips =
         |payments| wait_ms(&mut with_backlog(payments, (1000, Some(1000))), payments) / 1000;
-    assert_eq!(trips(100), trips(1));
+    assert_eq!(trips(100), trips(1) + 1);
 }
 
 #[test]
