@@ -13,6 +13,6 @@ mod outboxes;
 mod releases;
 mod room;
 mod scene;
-mod syncs;
 mod short_way;
+mod syncs;
 mod waits;
