@@ -149,6 +149,10 @@ impl Channel {
         let later = self.updates.all_mut().map(|update| &mut update.next);
         let live = [&mut self.current].into_iter().chain(later).find(|it| it.state.number == state);
         let live = live.ok_or(Violation("successes for a state that is not live"))?;
+        require(
+            !live.is_blank || live.their_commitment.is_none(),
+            "successes for a state that stayed blank",
+        )?;
         Digests::new(&self.terms, &live.state).check_successes(host, &given)?;
         (live.their_successes, live.is_blank) = (given, false);
         Ok(())

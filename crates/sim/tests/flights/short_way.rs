@@ -102,6 +102,26 @@ fn a_lock_that_is_refused_costs_the_other_payments_the_round_trip_that_they_save
     }
 }
 
+/// The trunk takes two at a time. Each draft is nearly as large as one can be, and together they are
+/// more than may be signed blank.
+#[test]
+fn a_crowd_whose_locks_are_refused_at_once_keeps_its_channels() {
+    const CROWD: usize = 48;
+    let (amount, relay_funds, trunk_balance) = (190_000, Some(60_000_000), 5_000_000);
+    let shape = Shape { phones: 2 * CROWD, phone_rtt_ms: RTT_MS, ..shape() };
+    let mut world = World::new(Shape { relay_funds, trunk_balance, ..shape });
+    let payees = Vec::from_iter((1..2 * CROWD).step_by(2));
+    for &payee in &payees {
+        world.pay(payee - 1, payee, amount, DAY).unwrap();
+        visit(&mut world, payee - 1);
+    }
+    payees.iter().for_each(|&payee| world.wake(payee));
+    world.run_for(60_000);
+    let missed = ways(&mut world)[2];
+    assert!(missed > 30, "{missed} missed");
+    finish_with_no_close(&mut world);
+}
+
 #[test]
 fn a_letter_that_does_not_open_leaves_the_others_their_draft() {
     let mut world = with_letters(&[DAY, DAY], 0);

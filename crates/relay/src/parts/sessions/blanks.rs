@@ -69,8 +69,14 @@ impl Letters {
     /// When the relay gives up on the locks for a blank draft that the phone has signed. A miss gains
     /// nothing unless other payments `are_held_up`.
     pub fn backing_due_ms(&mut self, are_held_up: bool, usual_lock_ms: u64, now_ms: u64) -> u64 {
-        let wait_ms = if are_held_up { self.gather_ms(usual_lock_ms) } else { RELEASE_OVERDUE_MS };
-        *self.blanks.signed_ms.get_or_insert(now_ms) + wait_ms
+        let wait_ms =
+            if are_held_up { self.lock_wait_ms(usual_lock_ms) } else { RELEASE_OVERDUE_MS };
+        self.await_backing(now_ms) + wait_ms
+    }
+
+    /// Gives the time since which the phone's signature has waited.
+    pub fn await_backing(&mut self, now_ms: u64) -> u64 {
+        *self.blanks.signed_ms.get_or_insert(now_ms)
     }
 
     pub fn stop_awaiting_backing(&mut self) {
