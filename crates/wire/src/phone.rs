@@ -29,7 +29,7 @@ pub const HAS_CHANNEL: &str = "this phone has a channel with the relay already";
 /// What one datagram holds of a hello with offers and its stand-in together.
 pub const MAX_QUICK_HELLO_BYTES: usize = 1076;
 /// A longer one goes in pieces. If the link has become narrow, each byte takes it a millisecond.
-pub const MAX_LONG_HELLO_BYTES: usize = 5100;
+pub const MAX_LONG_HELLO_BYTES: usize = 5140;
 /// So many fit if they have no memos.
 pub const MAX_EARLY_OFFERS: usize = 16;
 /// Their answer takes 6 s on the narrowest link.
