@@ -86,9 +86,7 @@ impl Wallet {
             ToPhone::LockedLetter(hash, letter) => {
                 self.parts.claim_after_close().on_locked_letter(hash, letter.as_deref())
             }
-            ToPhone::Successes(tag, state, given) => {
-                self.parts.channels.keep_successes(tag, state, given)
-            }
+            ToPhone::Successes(tag, at, all) => self.parts.channels.keep_successes(tag, at, all),
             ToPhone::Waivers(given) => self.parts.ask_outcomes().on_waivers(given),
             ToPhone::TokenStored(hash) => self.parts.end_payment().on_token_stored(&hash),
             ToPhone::Forgotten(hash) => self.parts.end_payment().on_forgotten(&hash),
@@ -147,9 +145,7 @@ impl Wallet {
             ToPhone::Closing => self.parts.close_channel().begin_closing(false),
             ToPhone::Step(step) => return self.parts.update_channel().on_relays_step(*step),
             ToPhone::Draft(step) => return self.parts.update_channel().on_draft(*step),
-            ToPhone::HashAhead(state, hash) => {
-                self.parts.link.talk().presigning.on_hash_ahead(state, hash)
-            }
+            ToPhone::HashAhead(at, it) => self.parts.link.talk().presigning.on_hash_ahead(at, it),
             ToPhone::Saved(state) => self.parts.offer_payment().on_saved(state),
             ToPhone::Rejected(hash, reason) => self.parts.offer_payment().on_rejected(hash, reason),
             ToPhone::Forwarding(record) => return self.parts.link.talk().lookups.keep(*record),
