@@ -213,6 +213,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [8130](8130-an-interrupted-claim.md) An interrupted claim
 - [9042](9042-three-words-ahead-of-their-commits.md) Three words ahead of their commits
 - [9102](9102-signing-beside-the-logic.md) Signing beside the logic
+- [9300](9300-blank-drafts.md) Blank drafts
 - [9340](9340-offers-are-risked-once.md) Offers are risked once
 
 ## Closes and the chain
