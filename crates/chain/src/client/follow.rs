@@ -11,7 +11,7 @@ use bitcoin::{BlockHash, Transaction, consensus};
 use serde::de::DeserializeOwned;
 use tallyfern_wire::codec;
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::replicas::{Answer, Flight, Line};
 use super::{ChainClient, Greeting, Pool, Progress, check_height};
@@ -26,6 +26,10 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
 const SLOW_PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A new link is the wider one once it has brought this much more than the first.
 const WIDER_BY_BYTES: usize = 16 << 10;
+/// A tower believes the first word on the tip after such a silence only once a second has come.
+const LONG_SILENCE: Duration = Duration::from_secs(3);
+/// The next page would bring that a whole second later.
+const SECOND_WORD_AFTER: Duration = Duration::from_millis(300);
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 
 struct Follower {
@@ -35,6 +39,7 @@ struct Follower {
     partial: Option<(BlockHash, Vec<Option<Transaction>>)>,
     /// `Lost` is said once for each outage.
     lost: bool,
+    last_word: Instant,
     /// Only a lean follower has one.
     trim: Option<Trim>,
 }
@@ -65,8 +70,9 @@ pub(super) fn spawn(
     trim: Option<Trim>,
 ) -> mpsc::Receiver<ChainEvent> {
     let (events, receiver) = mpsc::channel(QUEUED_EVENTS);
+    let (partial, lost, last_word) = (None, false, Instant::now());
     let follower =
-        Follower { events: events.clone(), cursor: from, partial: None, lost: false, trim };
+        Follower { events: events.clone(), cursor: from, partial, lost, last_word, trim };
     tokio::spawn(async move {
         tokio::select! {
             () = events.closed() => {}
@@ -96,15 +102,23 @@ impl Follower {
     async fn read_pages(&mut self, pool: &Pool) -> io::Result<Infallible> {
         let mut reader = Reader { pool, link: None };
         // Asking first spares a follower that is up to date the wait for its first `AtTip`.
-        let (tip, took): (Cursor, _) = reader.ask(&Request::Tip).await?;
+        let (tip, mut round_trip): (Cursor, _) = reader.ask(&Request::Tip).await?;
         check_height(tip.height).map_err(invalid)?;
         let mut cursor = *self.cursor.get_or_insert(tip);
-        let mut tip_age = (cursor == tip).then_some(took);
+        let mut tip_age = (cursor == tip).then_some(round_trip);
         loop {
             // A slow page's blocks are good, but its word on the tip is old.
             match tip_age {
                 Some(age) if age <= PAGE_TIMEOUT => {
-                    self.tell(ChainEvent::AtTip { height: cursor.height }).await
+                    self.tell(ChainEvent::AtTip { height: cursor.height }).await;
+                    let earlier = std::mem::replace(&mut self.last_word, Instant::now());
+                    if earlier.elapsed() > LONG_SILENCE && round_trip < TIP_WAIT {
+                        sleep(SECOND_WORD_AFTER).await;
+                        let tip: Cursor;
+                        (tip, round_trip) = reader.ask(&Request::Tip).await?;
+                        tip_age = (cursor == tip).then_some(round_trip);
+                        continue;
+                    }
                 }
                 Some(age) if age <= SLOW_PAGE_TIMEOUT => self.tell(ChainEvent::WasTip).await,
                 _ => {}
