@@ -1004,6 +1004,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9163](9163-moving-recovering-and-far-leaders.md) Moving a replica, going on from one disk, and far leaders
 - [9420](9420-checking-four-replicas.md) Checking four replicas and the towers' late start
 - [9422](9422-receipts-at-full-rate.md) Receipts at full rate
+- [9423](9423-four-replicas-on-real-processes.md) Four replicas, far leaders and late towers on real processes
 
 ## Links
 
