@@ -18,7 +18,7 @@ pub struct Options {
     pub phones: u32,
     #[arg(long, default_value_t = 4)]
     pub relays: u16,
-    /// Processes for each relay: 1 or 3.
+    /// Processes for each relay: 1, 3 or 4.
     #[arg(long, default_value_t = 3)]
     pub replicas: u8,
     #[arg(long, default_value_t = 8)]

@@ -98,7 +98,7 @@ fn a_script_starts_with_a_sound_world_and_stops_at_end() {
     assert_refused(WORLD, 1, "without an `end`");
     assert_refused(&format!("{WORLD}\n{END}\n{END}"), 3, "must be the last");
     assert_refused(r#"{"world":{"phones":0}}"#, 1, "`phones` is 0");
-    assert_refused(r#"{"world":{"phones":9,"replicas":2}}"#, 1, "1 or 3");
+    assert_refused(r#"{"world":{"phones":9,"replicas":2}}"#, 1, "1, 3 or 4");
     assert_refused(r#"{"world":{"phones":9,"relay":2}}"#, 1, "did you mean `relays`");
     assert_refused(r#"{"world":{"phones":9,"relay_funds":18446744073709551615}}"#, 1, "at most");
 }
