@@ -53,6 +53,9 @@ It is one pair, on twelve cores of a busy machine. Both audits were clean.
 | Paid, another phone that is awake | 1,283; 1,551 | 952; 1,370 |
 | Saved, an outbox beside letters | 698; 1,588 | 699; 1,622 |
 
+Two more runs, on seeds 9301 and 9302, had a later build with other changes too. **2,373 of their 2,381 batches of claims took the short way,** and none was signed blank. No payee asked for more time in them.
+Wakes with an outbox were paid in 1,251; 1,320 and 1,254; 1,314, and the merchant in 1,130; 1,352 and 1,139; 1,369.
+
 Played together on a storm by `cpu_per_payment.py`, the servers took 3,063 and 3,043 µs for a payment. Paid went from 1,607; 1,969 to 1,262; 1,582.
 One run of `scenario squeezed --seed 93017` gave 1,399; 2,929, with no pair. Its median fell by a round trip, and a lost site still sets its p99.
 
@@ -61,7 +64,7 @@ It takes four round trips as before, but the relay signs that draft only once th
 
 ## What stands in the way of 1,100
 
-The target of 1,200 at the median is missed by 80 ms. Three round trips are 900, and the other 380 are the servers': two visits to towers, the trunk lock's four commits and three or four hops, and the verdict's.
+The target of 1,200 at the median is missed by 50 to 80 ms. Three round trips are 900, and the other 350 to 380 are the servers': two visits to towers, the trunk lock's four commits and three or four hops, and the verdict's.
 
 The payee's relay could sign the trunk lock first, with the release, which would save a commit and one or two hops, or about 45 ms by those counts. Either side would then start a trunk's updates, and a refused release
 would abandon a signed state (R10). That is a new protocol for trunks, and it was not built.
