@@ -214,6 +214,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9042](9042-three-words-ahead-of-their-commits.md) Three words ahead of their commits
 - [9102](9102-signing-beside-the-logic.md) Signing beside the logic
 - [9300](9300-blank-drafts.md) Blank drafts
+- [9320](9320-trying-to-break-blank-drafts.md) Trying to break blank drafts
 - [9340](9340-offers-are-risked-once.md) Offers are risked once
 
 ## Closes and the chain

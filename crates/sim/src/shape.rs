@@ -7,7 +7,7 @@ use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, RelayStatus, TowerEntry};
 use tallyfern_wire::features::{FeatureRules, Features};
-use tallyfern_wire::{Amount, GroupId, RelayId, TowerId};
+use tallyfern_wire::{Amount, GroupId, Height, RelayId, TowerId};
 
 /// Whoever publishes revoked states for `World::steal`.
 pub(crate) const THIEF: Party = Party::Stranger(1000);
@@ -15,6 +15,12 @@ pub(crate) const THIEF: Party = Party::Stranger(1000);
 /// Seeds in an odd billion have groups of four towers, as `deploy` makes them, and the others of three.
 pub(crate) fn group_towers_of(seed: u64) -> u16 {
     3 + (seed / 1_000_000_000 % 2) as u16
+}
+
+/// A run is too short for a payment that has six hours. So in three seeds of four, relays draft blank
+/// until just before a cutoff, where faults can also reach a blank lock's deadlines.
+pub(crate) fn blank_lead_of(seed: u64) -> Option<Height> {
+    [None, Some(3), Some(3), Some(10)][(seed % 4) as usize]
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -79,6 +85,8 @@ pub struct Shape {
     pub tower_quotas: Quotas,
     /// In place of the relays' ninety days.
     pub renew_after_blocks: Option<u32>,
+    /// In place of their six hours.
+    pub blank_lead_blocks: Option<Height>,
     pub block_ms: u64,
     pub block_txs: u32,
     pub penalty_window: u16,
@@ -111,6 +119,7 @@ impl Default for Shape {
             group_towers: 3,
             tower_quotas: Quotas::UNLIMITED,
             renew_after_blocks: None,
+            blank_lead_blocks: None,
             block_ms: 2000,
             block_txs: 2000,
             penalty_window: 24,

@@ -20,7 +20,7 @@ use crate::{Env, Party};
 #[derive(Default)]
 pub(super) struct Signed {
     in_steps: BTreeSet<[u8; 64]>,
-    /// Backups and locked letters, end to end.
+    /// Backups and late successes, end to end.
     elsewhere: BTreeMap<usize, Vec<u8>>,
     /// For each binding state that has been judged: those that would open its locks, or `None` once
     /// one has left.
@@ -64,14 +64,23 @@ impl Env {
     ) {
         let (signed, store) = (&mut self.wiretap.signed, &self.relay_stores[usize::from(relay)]);
         let bytes = match message {
-            ToPhone::Draft(step) => return signed.note_step(step),
+            ToPhone::Draft(step) => {
+                let has_claims = step.changes.iter().any(|it| !it.claims.is_empty());
+                let is_blank = has_claims && step.successes.is_empty();
+                self.wiretap.rarities.extend(is_blank.then_some("blank drafts"));
+                return signed.note_step(step);
+            }
             ToPhone::Step(step) => {
                 signed.note_step(step);
                 let stored = tag.and_then(|tag| store.channel(tag));
+                let is_blank = (stored.iter().flat_map(|it| it.channel.live_states()))
+                    .any(|it| it.is_blank && it.state.number == step.state);
+                let is_signed = is_blank && step.commitment.is_some();
+                self.wiretap.rarities.extend(is_signed.then_some("states signed blank"));
                 return stored.into_iter().for_each(|it| self.check_locks(me, relay, &it.channel));
             }
             ToPhone::BackupPart(part) => part.clone(),
-            ToPhone::LockedLetter(..) => codec::encode(message),
+            ToPhone::Successes(..) => codec::encode(message),
             _ => return,
         };
         signed.elsewhere.entry(phone).or_default().extend(bytes);
@@ -135,6 +144,6 @@ impl Env {
 }
 
 /// Where a commitment has the state's claim locks. Each is followed by its hint.
-pub(crate) fn claim_outputs(state: &State) -> impl Iterator<Item = u32> {
+fn claim_outputs(state: &State) -> impl Iterator<Item = u32> {
     (3..).step_by(2).take(state.claims.len())
 }

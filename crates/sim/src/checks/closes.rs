@@ -1,9 +1,10 @@
 //! Promise 4, and that no honest party closes a channel but for a reason that the protocol names.
 
 use bitcoin::{OutPoint, Transaction};
-use tallyfern_channel::{Channel, records};
+use tallyfern_channel::{Channel, LiveState, records};
+use tallyfern_wallet::Event;
 use tallyfern_wire::channel::{ClaimLock, Side};
-use tallyfern_wire::{Height, Tag};
+use tallyfern_wire::{Height, PaymentHash, Tag};
 
 use super::Findings;
 use super::payments::Trails;
@@ -143,7 +144,15 @@ impl World {
             || self.has_lost_a_store(party)
             || history.commitments.iter().any(|it| it.party == party)
             || !self.is_honest(party);
-        claims(channel).any(|claim| {
+        // A payee that has shown a payment as received may sleep for good.
+        let was_received = |hash: &PaymentHash| {
+            let mut shown = history.events.iter().filter(|it| it.at_ms <= close.at_ms);
+            shown.any(|it| matches!(&it.what, Event::Received { hash: own, .. } if own == hash))
+        };
+        let is_open = |claim: &&ClaimLock| {
+            !history.cheats.is_empty() || !claim.hashes.iter().all(was_received)
+        };
+        claims(channel).filter(is_open).any(|claim| {
             // R27: a draft is void from its deadline on, however late the relay hears that it is signed.
             let is_drafted = channel.binding_states().all(|it| !it.claims.contains(claim));
             let deadline = match is_drafted {
@@ -201,6 +210,7 @@ impl World {
     }
 }
 
+/// A blank lock has no deadline (R32).
 fn claims(channel: &Channel) -> impl Iterator<Item = &ClaimLock> {
-    channel.live_states().flat_map(|live| &live.state.claims)
+    channel.live_states().flat_map(LiveState::backed_claims)
 }

@@ -89,6 +89,7 @@ pub(crate) fn relay_settings(env: &Env, relay: u16) -> Settings {
         assured_room,
         resident_records,
         renew_after_blocks: env.shape.renew_after_blocks.unwrap_or(defaults.renew_after_blocks),
+        blank_lead_blocks: env.shape.blank_lead_blocks.unwrap_or(defaults.blank_lead_blocks),
         ..defaults
     }
 }

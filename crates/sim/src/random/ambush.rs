@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use tallyfern_wire::channel::ClaimEnd;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 use tallyfern_wire::tower::FromTower;
@@ -20,11 +21,16 @@ pub(super) enum Cue {
     Claimed,
     Verdict,
     Opening,
+    /// A fault here makes a blank draft miss its lock.
+    Release,
+    Cancellation,
 }
 
 impl Cue {
     pub const DELICATE: [Cue; 6] =
         [Cue::ClaimLock, Cue::Reveal, Cue::TowersShare, Cue::Claimed, Cue::Verdict, Cue::Opening];
+    pub const AROUND_BLANKS: [Cue; 4] =
+        [Cue::ClaimLock, Cue::Release, Cue::Release, Cue::Cancellation];
 
     fn fits(self, frame: &Frame) -> bool {
         use Party::{Phone, Replica, Tower};
@@ -49,6 +55,13 @@ impl Cue {
             (Cue::Opening, Phone(_), Replica(..)) => {
                 frame.messages().iter().any(|it| matches!(it, ToRelay::Open(_)))
             }
+            (Cue::Release, Replica(..), Replica(..)) => {
+                frame.messages().iter().any(|it| matches!(it, ToPeer::Release(_)))
+            }
+            (Cue::Cancellation, Replica(..), Phone(_)) => frame.messages().iter().any(|it| {
+                matches!(it, ToPhone::Draft(step)
+                    if step.changes.iter().any(|it| it.claim_end == Some(ClaimEnd::Cancelled)))
+            }),
             _ => false,
         }
     }

@@ -122,7 +122,9 @@ impl Run {
         }
         let gap_ms = self.below(self.mix.fault_gap_ms);
         self.after(gap_ms, |run| {
-            let (any, claim) = (Cue::After(run.below(40)), run.pick(&Cue::DELICATE));
+            let is_aimed = run.mix.shape.blank_lead_blocks.is_some() && run.chance(0.4);
+            let cues = if is_aimed { &Cue::AROUND_BLANKS[..] } else { &Cue::DELICATE };
+            let (any, claim) = (Cue::After(run.below(40)), run.pick(cues));
             let Some(cue) = run.pick(&[None, Some(any), Some(claim)]) else {
                 return run.strike(&[]);
             };

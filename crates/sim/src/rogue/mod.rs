@@ -17,7 +17,7 @@ use self::judge::Judge;
 use self::users::Users;
 use crate::cheats::TowerLie;
 use crate::random::{self, Report};
-use crate::shape::group_towers_of;
+use crate::shape::{blank_lead_of, group_towers_of};
 use crate::{Shape, World};
 
 /// Users and the cheat get a turn this often.
@@ -78,6 +78,7 @@ fn play(role: Role, seed: u64, trace: bool) -> Report {
         group_towers: group_towers_of(seed),
         penalty_window: PENALTY_WINDOW,
         margins: MARGINS,
+        blank_lead_blocks: blank_lead_of(seed),
         phone_rtt_ms: [40, 100, 300][rng.random_range(0..3)],
         ..Shape::default()
     };
@@ -121,6 +122,7 @@ fn play(role: Role, seed: u64, trace: bool) -> Report {
 
     let mut counts = cheat.counts();
     counts.extend(judge.counts(&world));
+    world.rarities().iter().for_each(|&it| *counts.entry(it).or_default() += 1);
     counts.insert("runs on a ledger that forgets", forgets.into());
     let takings = cheat.takings(&world);
     counts.insert("honest phones' payments to the cheat", takings.len() as u64);

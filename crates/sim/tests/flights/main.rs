@@ -1,5 +1,7 @@
 //! Hellos, offers that ride on them, releases and drafts (R21, R26, R27).
 
+mod blank_cheats;
+mod blank_faults;
 mod clocks;
 mod commits;
 #[path = "../common/mod.rs"]

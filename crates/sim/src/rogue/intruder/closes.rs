@@ -94,7 +94,13 @@ impl Loot {
     /// What it could offer for a published state, with every preimage that it has.
     pub fn job(&self, env: &Env, tag: Tag) -> Option<Job> {
         let line = &self.lines[&tag];
-        let live = Channel::live_states(line.published(&env.chain.ledger)?).cloned().collect();
+        let published = line.published(&env.chain.ledger)?;
+        let mut live = Vec::from_iter(Channel::live_states(published).cloned());
+        for blank in live.iter_mut().filter(|it| it.is_blank) {
+            blank
+                .their_successes
+                .extend(line.successes.get(&blank.state.number).into_iter().flatten());
+        }
         let preimages = Vec::from_iter(self.secrets.values().map(|it| it.preimage()));
         Some(Job::following(&line.channel, live).knowing(&preimages).waiving(line.waivers.clone()))
     }

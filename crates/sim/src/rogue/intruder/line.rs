@@ -9,8 +9,9 @@ use tallyfern_channel::{Channel, Completed, State, records};
 use tallyfern_simchain::Ledger;
 use tallyfern_wire::chain::OutputStatus;
 use tallyfern_wire::channel::{ClaimEnd, Side, Step};
+use tallyfern_wire::crypto::Signature;
 use tallyfern_wire::deadlines::{Margins, is_final};
-use tallyfern_wire::{Height, PaymentHash, StateNumber};
+use tallyfern_wire::{Height, PaymentHash, RevocationHash, StateNumber};
 
 /// What it keeps back for the rest of a connection.
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
@@ -57,6 +58,8 @@ pub(super) struct Line {
     pub waivers: BTreeMap<PaymentHash, Waiver>,
     /// What it has offered to the chain, with the hashes of the preimages in each.
     pub claims: BTreeMap<Txid, Vec<PaymentHash>>,
+    /// The last that it was given for each state, in a draft that it did not sign.
+    pub successes: BTreeMap<StateNumber, Vec<Signature>>,
     /// The payments that each state's update has paid it.
     paid: BTreeMap<StateNumber, Vec<PaymentHash>>,
 }
@@ -75,6 +78,7 @@ impl Line {
             is_racing: false,
             waivers: BTreeMap::new(),
             claims: BTreeMap::new(),
+            successes: BTreeMap::new(),
             paid: BTreeMap::new(),
         }
     }
@@ -101,6 +105,13 @@ impl Line {
     pub fn retreat(&mut self) {
         let is_complete = |it: &&Channel| it.live_states().count() == 1;
         self.channel = self.kept.iter().rfind(is_complete).expect("the first is").clone();
+    }
+
+    /// `None` unless it is a blank draft behind a proposal.
+    pub fn sign_ahead(&mut self, step: &Step, hosts_hash: RevocationHash) -> Option<Step> {
+        let reply = self.channel.sign_ahead(step.clone(), hosts_hash).ok()?;
+        self.kept.push(self.channel.clone());
+        Some(reply)
     }
 
     /// Signs anything. Gives the reply, and the update if that is complete.

@@ -23,6 +23,7 @@ use tallyfern_wire::phone::{ChannelStatus, Hello, ToPhone};
 use tallyfern_wire::{Height, PaymentHash, codec, frame};
 
 use self::faults::Faults;
+use self::line::Line;
 use self::loot::Loot;
 use self::moves::{Dice, Move};
 use self::peer::Link;
@@ -153,6 +154,14 @@ impl Cheat for Intruder {
             self.0.borrow_mut().loot.lines.values_mut().for_each(|it| it.close_by(0));
             self.turn(world);
             world.run_for(world.env.shape.block_ms / 4);
+        }
+        // Nor does it close over a blank lock, so that may have its whole window still to come.
+        let has_blank = |line: &Line| {
+            line.published(world.ledger()).is_some_and(|it| it.live_states().any(|it| it.is_blank))
+        };
+        if self.0.borrow().loot.lines.values().any(has_blank) {
+            world.mine(world.margins().window().into());
+            world.run_to_height(world.height() + Height::from(PENALTY_WINDOW) + 12);
         }
     }
 

@@ -1,14 +1,20 @@
 //! A dishonest phone. It pays and is paid, signs whatever its relay proposes, and has no towers.
 
 use tallyfern_channel::tx::Farewell;
-use tallyfern_channel::{Basis, ChannelKeys, Draft, Stake};
+use tallyfern_channel::{Basis, Channel, ChannelKeys, Draft, Stake};
 use tallyfern_wire::backup::Generation;
 use tallyfern_wire::chain::OutputStatus;
-use tallyfern_wire::channel::{ChannelKind, Open, SPLICE_FEE, Sides, Step};
+use tallyfern_wire::channel::{Changes, ChannelKind, Lock, Open, SPLICE_FEE, Side, Sides, Step};
 use tallyfern_wire::crypto::{Secret, Signature, VerifyKey};
+use tallyfern_wire::envelope::Challenge;
 use tallyfern_wire::forwarding::Forwarding;
-use tallyfern_wire::phone::{ChannelStatus, Ending, Hello, ToPhone, ToRelay};
-use tallyfern_wire::{ConnectionId, Height, RefundToken, RelayId, Tag, codec};
+use tallyfern_wire::payment::Face;
+use tallyfern_wire::phone::{
+    ChannelStatus, EarlyOffer, Ending, Hello, Offer, Question, Release, ToPhone, ToRelay,
+};
+use tallyfern_wire::{
+    ConnectionId, GroupId, Height, RefundToken, RelayId, ReleaseToken, RevocationHash, Tag, codec,
+};
 
 use super::line::{Ambush, Line, Withheld};
 use super::loot::Loot;
@@ -44,6 +50,8 @@ struct Session {
     tag: Option<Tag>,
     is_welcomed: bool,
     withheld: Withheld,
+    /// The relay's revocation hash for the state after its proposal.
+    hash_ahead: Option<RevocationHash>,
     opening: Option<Opening>,
     unsent: Vec<ToRelay>,
 }
@@ -185,13 +193,21 @@ impl Handset {
             let channel = &loot.lines[&tag].channel;
             hello.channel = Some((tag, channel.state().number));
             hello.signed_ahead = channel.live_changes().count() as u8;
+            // A greeting has claim locks only if towers have answered it.
+            let (group, challenge) = (GroupId(0), Challenge([0; 16]));
+            let question = Question { request: 1, group, challenge, reserve: None };
+            hello.question = (!loot.dice.one_in(4)).then_some(question);
+            if !loot.is_cashing_out && loot.dice.plays(env, Move::EarlyOffer) {
+                offer_early(&mut hello, loot.write(env, self.relay), &loot.lines[&tag].channel);
+            }
         }
         let to = env.shape.replicas_of(self.relay).collect();
         let dial =
             Dial { to, own_key: self.seed.link_key().public(), hello: codec::encode(&hello) };
-        let (connection, (is_welcomed, withheld, opening, unsent)) =
+        let (connection, (is_welcomed, withheld, hash_ahead, opening, unsent)) =
             (env.dial(Party::Phone(self.number), dial), Default::default());
-        self.session = Some(Session { connection, tag, is_welcomed, withheld, opening, unsent });
+        self.session =
+            Some(Session { connection, tag, is_welcomed, withheld, hash_ahead, opening, unsent });
     }
 
     fn use_channel(&mut self, env: &Env, loot: &mut Loot, tag: Tag) {
@@ -283,18 +299,41 @@ impl Handset {
                 }
                 self.say(ToRelay::Ready);
             }
+            (ToPhone::HashAhead(_, hash), _) => {
+                self.session.iter_mut().for_each(|it| it.hash_ahead = Some(hash))
+            }
+            (ToPhone::Draft(step), Some(tag))
+                if !step.successes.is_empty() && loot.dice.plays(env, Move::KeepSuccesses) =>
+            {
+                loot.line(tag).successes.insert(step.state, step.successes);
+                // The relay gives back the locks of a refused draft, if they were not released again.
+                match self.session.as_ref().is_some_and(|it| it.is_welcomed) {
+                    true => self.hang_up(env),
+                    false => self.say(ToRelay::Refuse(step.state)),
+                }
+            }
+            (ToPhone::Successes(tag, state, given), _) => {
+                loot.line(tag).successes.insert(state, given);
+            }
             (ToPhone::Step(step) | ToPhone::Draft(step), Some(tag))
                 if !loot.lines[&tag].is_frozen =>
             {
+                let hash = self.session.as_ref().and_then(|it| it.hash_ahead);
+                if let Some(reply) = hash.and_then(|it| loot.line(tag).sign_ahead(&step, it)) {
+                    return self.send_step(env, loot, tag, reply);
+                }
                 let (reply, completed) = loot.line(tag).receive(*step);
                 reply.into_iter().for_each(|step| self.send_step(env, loot, tag, step));
                 completed.iter().for_each(|_| self.answer_claims(env, loot, tag));
             }
             (ToPhone::Letter(letter), _) => {
                 loot.read(&letter, &self.seed);
-                loot.release(letter.face.hash)
-                    .into_iter()
-                    .for_each(|it| self.say(ToRelay::Release(it)));
+                let mut release = loot.release(letter.face.hash);
+                if loot.dice.plays(env, Move::Unreleased) {
+                    let wrong = Release { hash: letter.face.hash, token: ReleaseToken([1; 32]) };
+                    release = loot.dice.one_in(2).then_some(wrong);
+                }
+                release.into_iter().for_each(|it| self.say(ToRelay::Release(it)));
             }
             (ToPhone::Outcome(outcome), tag) => {
                 let hash = outcome.ending.hash();
@@ -342,10 +381,22 @@ impl Handset {
         session.unsent.push(ToRelay::Step(loot.spoil(env, session.withheld.strip(step)).into()));
     }
 
-    fn answer_claims(&mut self, env: &Env, loot: &mut Loot, tag: Tag) {
+    fn answer_claims(&mut self, env: &mut Env, loot: &mut Loot, tag: Tag) {
         let state = loot.lines[&tag].channel.state();
         let (number, first) = (state.number, state.claims.first().cloned());
         let Some(claim) = first else { return self.reveal_at = None };
+        let line = &loot.lines[&tag];
+        let is_blank = line.channel.current().is_blank;
+        if is_blank
+            && line.successes.contains_key(&number)
+            && loot.dice.plays(env, Move::OldSuccesses)
+        {
+            // Successes fit the relay's commitment, which it publishes for a restored phone.
+            loot.line(tag).is_frozen = true;
+            self.generation = Some(Generation::new(&self.seed, self.count.into()));
+            return self.hang_up(env);
+        }
+        is_blank.then(|| loot.close_if_odd(env, tag));
         if self.reveal_at.is_none() && loot.dice.plays(env, Move::Ambush) {
             let (hash, closes_at) = (claim.hashes[0], env.shape.margins.payee_deadline(&claim));
             let strikes_at = claim.timeout + env.shape.margins.claim_timeout_blocks() + 1;
@@ -403,6 +454,16 @@ impl Handset {
         }
         Some(())
     }
+}
+
+/// With all that a blank draft needs to follow the proposal at once.
+fn offer_early(hello: &mut Hello, offer: Offer, channel: &Channel) {
+    let Face { hash, amount, expiry } = offer.face;
+    let hold = Lock { hash, amount: amount + offer.fee, expiry, offered_by: Side::Guest };
+    hello.presigned =
+        channel.presign(Changes { added: vec![hold], ..Changes::default() }).map(Box::new);
+    hello.hash_ahead = Some(channel.hash_behind_proposal());
+    hello.offers.push(EarlyOffer { offer, guess: None });
 }
 
 fn keep_farewell(env: &Env, loot: &mut Loot, tag: Tag, payout: VerifyKey, host: Signature) {

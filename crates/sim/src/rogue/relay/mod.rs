@@ -2,6 +2,7 @@
 //! that it hears, and is fair but for the moves that its seed has picked.
 
 mod backups;
+mod blanks;
 mod closes;
 mod collusion;
 mod line;

@@ -42,6 +42,12 @@ moves! {
     KeepLastSecret: "moves: a spliced channel left unrevoked",
     Farewell: "moves: a friendly close",
     SpoilSuccess: "moves: a success's signature withheld or wrong",
+    DraftBlank: "moves: a blank draft, of any letters",
+    DraftAhead: "moves: a blank draft behind a withheld revocation",
+    SignBlank: "moves: a state signed blank",
+    HalfBack: "moves: a lock backed without its second stages, or its successes",
+    HideSuccesses: "moves: no successes for a published lock",
+    LateSuccesses: "moves: successes for a lock that it had signed blank",
     Deluge: "moves: a flood that a claim must outbid",
     MineAnyOffer: "moves: any offer to the chain mined",
     OlderKind: "moves: a channel from before 0.6.0",
@@ -54,13 +60,24 @@ moves! {
     ReadRecord: "claim records that its tower has read for it",
 }
 
-const PLOTS: [&[Move]; 13] = {
+const PLOTS: [&[Move]; 16] = {
     use Move::*;
     [
         &[Collude, FavourColluder, CutPayee, LateOffer, PublishOdd, HideAnswers, Stall, Deluge],
         &[Collude, FavourColluder, CutPayee, EarlyOffer, BareOffer, PublishOdd, PublishOld, Reorg],
         &[Collude, WithholdRevocation, PublishOdd, LateLetter, LateOffer, ForgeBackup, Deluge],
         &[WithholdSignature, PublishOdd, ForgeBackup, FalseNews, OwnLetter],
+        &[DraftBlank, WithholdSignature, HideSuccesses, HalfBack, PublishOdd, ForgeBackup, Collude],
+        &[DraftBlank, SignBlank, LateSuccesses, FalseStatus, PublishOdd, ForgeBackup, Collude],
+        &[
+            DraftAhead,
+            WithholdRevocation,
+            ReturnHold,
+            PublishOdd,
+            PublishOld,
+            ForgeBackup,
+            FalseNews,
+        ],
         &[WithholdRevocation, PublishOdd, LateLetter, Deluge, Reorg],
         &[TwinLock, HideNews, HideLetters, WithholdRevocation, PublishOdd],
         &[BendLock, ExtraLock, EndClaims, HideLetters, WithholdRevocation, PublishOdd, ForgeBackup],

@@ -113,7 +113,10 @@ impl Host {
             at = timeout.saturating_sub(self.dice.between(2..=most));
             self.post.late_letters.insert(hash, at);
         }
-        self.session(connection).late.push((at, answer));
+        let successes = self.published_successes(env, hash);
+        self.session(connection)
+            .late
+            .extend(successes.into_iter().chain([answer]).map(|it| (at, it)));
     }
 
     /// What it may say or write at any turn.

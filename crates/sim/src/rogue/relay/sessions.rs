@@ -27,6 +27,8 @@ pub(super) struct Session {
     pub holds: Vec<Lock>,
     pub released: BTreeSet<PaymentHash>,
     pub withheld: Withheld,
+    /// It sends no further blank draft.
+    pub has_had_blank: bool,
     pub is_stalled: bool,
     pub hides_letters: bool,
     pub hides_news: bool,
@@ -88,6 +90,7 @@ impl Host {
             holds: Vec::new(),
             released: BTreeSet::new(),
             withheld: Withheld::Nothing,
+            has_had_blank: false,
             is_stalled: self.dice.one_in(2) && self.dice.plays(env, Move::Stall),
             hides_letters: self.dice.plays(env, Move::HideLetters),
             hides_news: self.dice.plays(env, Move::HideNews),

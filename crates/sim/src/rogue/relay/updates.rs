@@ -39,8 +39,9 @@ impl Host {
 
     pub(super) fn update(&mut self, env: &Env, connection: ConnectionId, may_twist: bool) {
         let session = &self.sessions[&connection];
+        let is_ahead = session.withheld == Withheld::Revocation;
         let is_held_up =
-            session.is_stalled || session.is_invited || session.withheld != Withheld::Nothing;
+            session.is_stalled || session.is_invited || session.withheld == Withheld::Signature;
         let Some(tag) = session.tag.filter(|_| !is_held_up) else { return };
         let line = &self.lines[&tag];
         let is_funded = match line.funding(&env.chain.ledger) {
@@ -52,7 +53,13 @@ impl Host {
         if !is_funded || line.is_frozen || line.channel.live_states().count() > 1 {
             return;
         }
+        if is_ahead {
+            return self.draft_ahead(env, connection, tag);
+        }
         let fair = self.fair_changes(env, connection, tag);
+        if self.draft_blank(env, connection, tag, fair.clone()) {
+            return;
+        }
         let mut changes = fair.clone();
         if may_twist || fair != Changes::default() {
             self.twist(env, tag, &mut changes);
@@ -120,7 +127,7 @@ impl Host {
         changes
     }
 
-    fn choose_withheld(&mut self, env: &Env, connection: ConnectionId) {
+    pub(super) fn choose_withheld(&mut self, env: &Env, connection: ConnectionId) {
         if self.dice.one_in(2) && self.dice.plays(env, Move::WithholdRevocation) {
             self.session(connection).withheld = Withheld::Revocation;
         } else if self.dice.one_in(2) && self.dice.plays(env, Move::WithholdSignature) {
@@ -144,6 +151,7 @@ impl Host {
 
     pub(super) fn on_step(&mut self, env: &Env, connection: ConnectionId, step: Step) {
         let tag = self.session(connection).tag.expect("the caller has seen it");
+        let is_backed = self.back_or_not(env, tag, &step);
         let line = self.line(tag);
         let (was_signed, was_twisted) =
             (line.channel.publishable().state.number, line.retreat.is_some());
@@ -158,7 +166,10 @@ impl Host {
         }
         line.keep();
         let is_signed = line.channel.publishable().state.number > was_signed;
-        progress.reply.into_iter().for_each(|reply| self.send_step(env, connection, reply));
+        if let Some(mut reply) = progress.reply {
+            is_backed.then(|| self.spoil_backing(env, tag, &mut reply));
+            self.send_step(env, connection, reply);
+        }
         let session = self.session(connection);
         if is_signed && (was_twisted || session.hides_news || session.withheld != Withheld::Nothing)
         {
