@@ -58,12 +58,13 @@ fn a_payer_that_always_has_a_payment_under_way_leaves_a_draining_relay() {
         stay(&mut world, 0);
         hold(&mut world, 0, payees[wake % 2], life);
         visit(&mut world, payees[(wake - 1) % 2]);
-        assert!(wake > 8 || closers(&world).is_empty(), "its first day has a forced close");
+        let has_stayed = closers(&world).is_empty() && world.wallet(0).relay() == RelayId(0);
+        assert!(wake > 8 || has_stayed, "its channel has closed in the first day");
         world.mine(DEFAULT_EXPIRY_BLOCKS / 8);
         world.run_for(10_000);
     }
+    assert_eq!(world.wallet(0).relay(), RelayId(1), "the payer has not moved");
     visit(&mut world, payees[0]);
     stay(&mut world, 0);
     assert_eq!(shown!(world, 0, Delivered), 13);
-    assert_eq!(world.wallet(0).relay(), RelayId(1), "the payer has not moved");
 }
