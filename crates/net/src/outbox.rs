@@ -8,7 +8,7 @@ use bytes::BytesMut;
 use tokio::sync::Notify;
 
 use crate::budget::{Budget, Share};
-use crate::datagram::CleanRun;
+use crate::datagram::Experience;
 use crate::framing::{put_frame, take_front};
 use crate::{CloseCause, Limits, Source};
 
@@ -34,7 +34,7 @@ struct Queue {
     peak_bytes: usize,
     share: Share,
     ending: Option<Ending>,
-    clean_run: Option<CleanRun>,
+    experience: Option<Experience>,
 }
 
 pub struct Outbox {
@@ -60,7 +60,7 @@ impl Outbox {
                 peak_bytes: 0,
                 share,
                 ending: None,
-                clean_run: None,
+                experience: None,
             };
             let (is_proven, source, writable, ended, business) = Default::default();
             Self {
@@ -96,12 +96,12 @@ impl Outbox {
     }
 
     /// `None` until a packet has come.
-    pub fn clean_run(&self) -> Option<CleanRun> {
-        self.queue().clean_run
+    pub fn experience(&self) -> Option<Experience> {
+        self.queue().experience
     }
 
-    pub fn note_clean_run(&self, run: CleanRun) {
-        self.queue().clean_run = Some(run);
+    pub fn note_experience(&self, seen: Experience) {
+        self.queue().experience = Some(seen);
     }
 
     pub fn source(&self) -> Source {

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::budget::Budget;
 use crate::connection::{CLOSE_TIMEOUT, Connection};
-use crate::datagram::{self, CleanRun, MAX_FIRST_HELLO_BYTES, Outlook, Port, Post};
+use crate::datagram::{self, Experience, MAX_FIRST_HELLO_BYTES, Outlook, Port, Post};
 use crate::detour::TRIAL_PLACES;
 use crate::listen::{self, Listener};
 use crate::outbox::{Ending, Outbox};
@@ -238,16 +238,16 @@ impl Switchboard {
         }
     }
 
-    /// Call it before an accepted connection's first frame. That much more, up to a first
-    /// [window](datagram::WINDOW_BYTES), may then go to an address that is not proved yet. Vouch only
+    /// Call it before an accepted connection's first frame. That much more, up to the largest
+    /// [window](datagram::MAX_WINDOW_BYTES), may then go to an address that is not proved yet. Vouch only
     /// for bytes that have cost a proved sender as many, or the server amplifies floods.
     pub fn vouch(&self, connection: ConnectionId, bytes: usize) {
         self.table().open.get(&connection).inspect(|outbox| outbox.vouch(bytes));
     }
 
     /// For the [`Outlook`] of the next dial. `None` unless the connection began by datagram, and stands.
-    pub fn clean_run(&self, connection: ConnectionId) -> Option<CleanRun> {
-        self.table().open.get(&connection)?.clean_run()
+    pub fn experience(&self, connection: ConnectionId) -> Option<Experience> {
+        self.table().open.get(&connection)?.experience()
     }
 
     /// Closes once the frames sent so far are delivered, or after five seconds.

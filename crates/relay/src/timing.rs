@@ -65,8 +65,6 @@ pub(crate) const LONGEST_COMMIT_MS: u64 = 3000;
 
 /// A phone gets twice as many places as it has claimed payments in this long.
 pub(crate) const APPETITE_MS: u64 = 5000;
-/// It keeps them over a nap this long. After a longer one it may be on another link.
-pub(crate) const NAP_MS: u64 = 60_000;
 /// This often, refused letters change places with those that were set aside.
 pub(crate) const ROTATION_MS: u64 = 4000;
 /// How often releases are looked over for a payer's relay that has come back.
@@ -206,7 +204,7 @@ const _: () = {
     assert!(LONGEST_GATHER_MS < RELEASE_OVERDUE_MS);
     // A letter has had its answer, or its relay is doubted, before it loses its place.
     assert!(RELEASE_RETRY_MS < RELEASE_OVERDUE_MS && RELEASE_OVERDUE_MS < ROTATION_MS);
-    assert!(APPETITE_MS < NAP_MS);
+    assert!(APPETITE_MS < tallyfern_wire::limits::NAP_MS);
     assert!(REVEAL_BLOCKS <= SLOW_REVEAL_BLOCKS);
     // A caller that is dismissed can dial again and take up its old wait.
     assert!((COME_BACK_MS.1 as u64) < REDIAL_MS);

@@ -123,6 +123,8 @@ layout! {
     allowance: Option<Allowance> = funds.allowance,
     #[serde(with = "upgrade::added_since_0_8")]
     drawn_under: Option<u32> = relays.drawn_under,
+    #[serde(with = "upgrade::added_since_0_8")]
+    kbit_s: u16 = link_history.kbit_s,
 }
 
 impl Account {
@@ -160,6 +162,7 @@ impl Account {
             last_height: None,
             silences: Silences::default(),
             clean_run: CleanRun::default(),
+            kbit_s: 0,
             waited_ms: 0,
             diary: Diary::default(),
             backup_starts: BackupStarts::default(),
@@ -255,6 +258,7 @@ impl Parts {
             link_history: Stored::new(LinkHistoryRecord {
                 round_trip: account.round_trip,
                 clean_run: account.clean_run,
+                kbit_s: account.kbit_s,
             }),
             unburied: Stored::new(account.unburied),
             diary: Stored::new(account.diary),

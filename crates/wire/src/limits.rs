@@ -15,6 +15,8 @@ pub const MAX_SERVER_FRAME_BYTES: usize = 4 * 1024 * 1024;
 pub const SMALL_FRAME_BYTES: usize = 1024;
 /// A batch's letters may take this long. Claiming them takes about as long again.
 pub const LETTER_BATCH_MS: u64 = 4000;
+/// What a link has shown holds over a nap this long. After a longer one the phone may be on another.
+pub const NAP_MS: u64 = 60_000;
 /// From this round trip on, a link is slow.
 pub const SLOW_LINK_MS: u64 = 700;
 /// On a slower link a channel is not spliced for its kind alone. If that splice were cut short, the

@@ -27,7 +27,7 @@ use crate::{
 pub const HAS_CHANNEL: &str = "this phone has a channel with the relay already";
 
 /// What one datagram holds of a hello with offers and its stand-in together.
-pub const MAX_QUICK_HELLO_BYTES: usize = 1076;
+pub const MAX_QUICK_HELLO_BYTES: usize = 1074;
 /// A longer one goes in pieces. If the link has become narrow, each byte takes it a millisecond.
 pub const MAX_LONG_HELLO_BYTES: usize = 5140;
 /// So many fit if they have no memos.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bitcoin::Transaction;
 use tallyfern_chain::ChainClient;
 use tallyfern_net::datagram::{
-    CleanRun, MAX_FIRST_HELLO_BYTES, Outlook, WINDOW_BYTES, first_answer_bytes, first_hello_bytes,
+    Experience, MAX_FIRST_HELLO_BYTES, Outlook, WINDOW_BYTES, first_answer_bytes, first_hello_bytes,
 };
 use tallyfern_net::{ConnectionId, Dial, Event, Limits, Switchboard};
 use tallyfern_wallet::phone::ask_chain;
@@ -22,7 +22,7 @@ use super::Tally;
 use super::gateway::ask_together;
 use super::packets::{Device, Ending, PipeId};
 use super::radio::{Coverage, Lane};
-use super::window::Window;
+use super::window::{Savings, Window};
 use crate::script::{Links, Phone};
 
 const OUTPOINT_BYTES: usize = 36;
@@ -45,6 +45,7 @@ struct Radio {
     /// Those that the wallet has not closed, nor heard the end of.
     links: Vec<RadioLink>,
     reached_chain: bool,
+    sent_bytes: usize,
     poll_at: Option<Instant>,
 }
 
@@ -97,6 +98,7 @@ pub(super) struct Air {
     gathering: Duration,
     gathered: Vec<(Stay, ChainQuery)>,
     radios: HashMap<Phone, Radio>,
+    savings: Savings,
     sockets: HashMap<LinkKey, Socket>,
     owners: HashMap<ConnectionId, LinkKey>,
     steps: BTreeMap<(Instant, u64), Step>,
@@ -119,7 +121,7 @@ impl Radio {
 impl Air {
     pub fn new(chain_address: &str, device: Option<Device>) -> Self {
         let (switchboard, events) = Switchboard::new();
-        let (radios, sockets, owners, steps, gathered) = Default::default();
+        let (radios, savings, sockets, owners, steps, gathered) = Default::default();
         let (chain, queries, last_number) = (ChainClient::new(chain_address), JoinSet::new(), 0);
         Self {
             switchboard,
@@ -131,6 +133,7 @@ impl Air {
             gathering: Duration::ZERO,
             gathered,
             radios,
+            savings,
             sockets,
             owners,
             steps,
@@ -168,8 +171,18 @@ impl Air {
         });
         let (stay, lane) = (Stay(phone, self.next_number()), Lane::new(Instant::now()));
         let (up, down, links, reached_chain, poll_at) = (lane, lane, Vec::new(), false, None);
-        let radio =
-            Radio { stay, coverage, pipe, own_chain, up, down, links, reached_chain, poll_at };
+        let radio = Radio {
+            stay,
+            coverage,
+            pipe,
+            own_chain,
+            up,
+            down,
+            links,
+            reached_chain,
+            sent_bytes: 0,
+            poll_at,
+        };
         self.radios.insert(phone, radio);
     }
 
@@ -191,6 +204,7 @@ impl Air {
     /// Ends the coverage at once: frames on their way are lost. Returns what it was.
     pub fn uncover(&mut self, phone: Phone, silent: bool) -> Option<Coverage> {
         let radio = self.radios.remove(&phone)?;
+        self.savings.on_sleep(phone, radio.sent_bytes, Instant::now());
         self.end_pipe(&radio, if silent { Ending::Silent } else { Ending::Reset });
         for link in &radio.links {
             match self.forget((radio.stay, link.id)) {
@@ -218,8 +232,9 @@ impl Air {
                     true => (coverage.round_trip(), Window::default()),
                     false => {
                         // A relay vouches for the greeting of a phone that answers its greetings.
-                        let answer_bytes =
-                            first_answer_bytes(hello.len(), outlook).max(WINDOW_BYTES);
+                        let answer_bytes = first_answer_bytes(hello.len(), outlook)
+                            .max(WINDOW_BYTES)
+                            + self.savings.take(phone, now);
                         (Duration::ZERO, Window::starting_with(answer_bytes))
                     }
                 };
@@ -263,15 +278,16 @@ impl Air {
         links.iter().find(|link| link.peer == *peer).map(|link| link.id)
     }
 
-    /// What the transport has seen of losses on a link.
-    pub fn clean_run(&self, phone: Phone, link: LinkId) -> Option<CleanRun> {
+    /// What the transport has seen of a link.
+    pub fn experience(&self, phone: Phone, link: LinkId) -> Option<Experience> {
         let socket = self.sockets.get(&(self.radios.get(&phone)?.stay, link))?;
-        self.switchboard.clean_run(socket.connection?)
+        self.switchboard.experience(socket.connection?)
     }
 
     /// Does not count against `cut_after`.
     pub fn send(&mut self, phone: Phone, id: LinkId, bytes: Vec<u8>) {
         let Some(radio) = self.radios.get_mut(&phone) else { return };
+        radio.sent_bytes += bytes.len();
         match radio.links.iter_mut().find(|link| link.id == id) {
             Some(RadioLink { waiting: Some(waiting), .. }) => waiting.push(bytes),
             Some(RadioLink { up, .. }) => {

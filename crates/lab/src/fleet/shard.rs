@@ -227,9 +227,9 @@ impl Shard {
         // The set-up's links say nothing of the script's.
         if let Some(Input::Frame { link, .. }) = input
             && self.common.recorder.has_started()
-            && let Some(run) = self.air.clean_run(phone, link)
+            && let Some(seen) = self.air.experience(phone, link)
         {
-            self.wallet(phone).note_clean_run(link, run);
+            self.wallet(phone).note_experience(link, seen);
         }
         input.into_iter().for_each(|input| self.handle(phone, input));
         self.turn(phone, is_last);

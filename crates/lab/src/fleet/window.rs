@@ -1,10 +1,12 @@
 //! The round trips that a connection takes to get much across, for links of frames.
 
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use tallyfern_net::datagram::{MAX_KBIT_S, MAX_WINDOW_BYTES, WINDOW_BYTES};
+use tallyfern_net::datagram::{AMPLIFICATION, MAX_KBIT_S, MAX_WINDOW_BYTES, WINDOW_BYTES};
+use tallyfern_wire::limits::NAP_MS;
 
-use crate::script::Link;
+use crate::script::{Link, Phone};
 
 const PACED_BYTE: Duration = Duration::from_nanos(8_000_000 / MAX_KBIT_S as u64);
 
@@ -56,6 +58,26 @@ impl Window {
 
     fn flight_bytes(&self) -> usize {
         if self.flight == 0 { self.first_bytes } else { MAX_WINDOW_BYTES }
+    }
+}
+
+/// How much more a relay vouches for in the greeting of a busy payee that has only napped.
+#[derive(Default)]
+pub(super) struct Savings(HashMap<Phone, (Instant, usize)>);
+
+impl Savings {
+    /// A payee that has sent less is shown no more letters than a first window holds.
+    pub fn on_sleep(&mut self, phone: Phone, sent_bytes: usize, now: Instant) {
+        if sent_bytes > 4 * WINDOW_BYTES {
+            let bytes = (AMPLIFICATION * sent_bytes).min(MAX_WINDOW_BYTES);
+            // The datagrams' headers take a sixth of it.
+            self.0.insert(phone, (now, bytes * 5 / 6 - WINDOW_BYTES));
+        }
+    }
+
+    pub fn take(&mut self, phone: Phone, now: Instant) -> usize {
+        let is_nap = |(slept, _): &(Instant, usize)| now <= *slept + Duration::from_millis(NAP_MS);
+        self.0.remove(&phone).filter(is_nap).map_or(0, |(_, bytes)| bytes)
     }
 }
 

@@ -170,7 +170,15 @@ mod tests {
 
     fn hello(id: u64) -> Box<Arrival> {
         let (message, tail) = (&id.to_le_bytes().repeat(12), Tail::PaddingAndPieces(0));
-        let hello = Hello { stamp: 0, round_trip_ms: 0, mark: 0, is_clean: false, message, tail };
+        let hello = Hello {
+            stamp: 0,
+            round_trip_ms: 0,
+            mark: 0,
+            is_clean: false,
+            kbit_s: 0,
+            message,
+            tail,
+        };
         let source = Source::Address(([192, 0, 2, 1], 1).into());
         Arrival::new(&Datagram::Hello(hello).to_bytes(), source, Instant::now())
     }

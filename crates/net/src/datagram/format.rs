@@ -58,6 +58,8 @@ pub struct Hello<'a> {
     pub mark: u8,
     /// The dialler's link has long lost no packet.
     pub is_clean: bool,
+    /// As in a [`Packet`], but of the dialler's last connections.
+    pub kbit_s: u16,
     /// Noise message 1.
     pub message: &'a [u8],
     pub tail: Tail<'a>,
@@ -142,7 +144,7 @@ impl Notice {
 }
 
 impl Hello<'_> {
-    pub const OVERHEAD_BYTES: usize = HEADER_BYTES + 8;
+    pub const OVERHEAD_BYTES: usize = HEADER_BYTES + 10;
 
     /// The start of the dialler's ephemeral key, so a replay cannot name another connection.
     pub fn id(&self) -> Id {
@@ -179,8 +181,9 @@ impl<'a> Datagram<'a> {
     pub fn read(bytes: &'a [u8]) -> Option<Self> {
         let (&kind, rest) = bytes.strip_prefix(&PREAMBLE)?.split_first()?;
         if kind == HELLO {
-            let (&[a, b, c, d, mark, bits, e, f], rest) = rest.split_first_chunk()?;
-            let [stamp, round_trip_ms, length] = [[a, b], [c, d], [e, f]].map(u16::from_be_bytes);
+            let (&[a, b, c, d, mark, bits, e, f, g, h], rest) = rest.split_first_chunk()?;
+            let [stamp, round_trip_ms, kbit_s, length] =
+                [[a, b], [c, d], [e, f], [g, h]].map(u16::from_be_bytes);
             let (message, rest) = rest.split_at_checked(length.into())?;
             let tail = match bits & !IS_CLEAN {
                 HAS_PIECES => Tail::PaddingAndPieces(rest.len()),
@@ -188,7 +191,7 @@ impl<'a> Datagram<'a> {
                 _ => Tail::Padding(rest.len()),
             };
             let is_clean = bits & IS_CLEAN != 0;
-            let hello = Hello { stamp, round_trip_ms, mark, is_clean, message, tail };
+            let hello = Hello { stamp, round_trip_ms, mark, is_clean, kbit_s, message, tail };
             return (message.len() >= MESSAGE_1_OVERHEAD_BYTES).then_some(Self::Hello(hello));
         }
         let (&id, rest) = rest.split_first_chunk()?;
@@ -223,7 +226,8 @@ impl<'a> Datagram<'a> {
                 out.put_u8(notice as u8);
                 out.put_slice(&id);
             }
-            Self::Hello(hello @ Hello { stamp, round_trip_ms, mark, is_clean, message, tail }) => {
+            Self::Hello(hello) => {
+                let Hello { stamp, round_trip_ms, mark, is_clean, kbit_s, message, tail } = hello;
                 let (bit, annex) = match tail {
                     Tail::Padding(_) => (0, &[][..]),
                     Tail::PaddingAndPieces(_) => (HAS_PIECES, &[][..]),
@@ -235,6 +239,7 @@ impl<'a> Datagram<'a> {
                 out.put_u16(round_trip_ms);
                 out.put_u8(mark);
                 out.put_u8(if is_clean { bit | IS_CLEAN } else { bit });
+                out.put_u16(kbit_s);
                 out.put_u16(message.len().try_into().expect("a Noise message is short"));
                 out.put_slice(message);
                 out.put_slice(annex);

@@ -129,7 +129,7 @@ fn wakes(run: &mut CleanRun, weather: Weather, seeds: Range<u64>) -> Vec<(usize,
         let mut network = wake_after(*run, weather, seed);
         let took = network.now;
         network.run_until(Network::is_quiet);
-        *run = network.ends[PHONE].courier.clean_run();
+        *run = network.ends[PHONE].courier.experience().clean_run;
         (network.data_bytes(|_| true), took)
     };
     seeds.map(each).collect()
@@ -153,6 +153,7 @@ fn nothing_is_sent_again_while_the_pieces_of_a_long_hello_may_hold_its_answer_up
         round_trip_ms: 0,
         mark: 0,
         is_clean: true,
+        kbit_s: 0,
         message: &[0; 96],
         tail,
     };
@@ -337,6 +338,7 @@ fn what_is_vouched_for_goes_once_and_to_one_address() {
             round_trip_ms: 0,
             mark: 0,
             is_clean: false,
+            kbit_s: 0,
             message: &[0; 96],
             tail: Tail::Padding(0),
         };

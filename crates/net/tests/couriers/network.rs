@@ -9,7 +9,7 @@ use bytes::BytesMut;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyfern_net::datagram::{
-    CleanRun, Courier, Hello, MAX_DATAGRAM_BYTES, Outlook, Packet, Sealed, Tail, Way,
+    CleanRun, Courier, Experience, Hello, MAX_DATAGRAM_BYTES, Outlook, Packet, Sealed, Tail, Way,
 };
 use tallyfern_wire::codec;
 
@@ -112,9 +112,9 @@ impl Network {
             let (written, read, next_number, busy_until, has_pipe) = Default::default();
             End { courier, written, read, next_number, busy_until, has_pipe }
         };
-        let round_trip = weather.round_trip;
+        let (round_trip, experience) = (weather.round_trip, Experience { clean_run, kbit_s: 0 });
         let ends = [
-            Courier::dialler(address(1), Outlook { round_trip, clean_run, ..Outlook::default() }),
+            Courier::dialler(address(1), Outlook { round_trip, experience, ..Outlook::default() }),
             Courier::answering(round_trip.as_millis() as u16, clean_run.is_long()),
         ];
         let (sent, steps, step_count, is_dialling, credit) = Default::default();
@@ -148,6 +148,7 @@ impl Network {
             round_trip_ms: 0,
             mark: 0,
             is_clean: false,
+            kbit_s: 0,
             message,
             tail: Tail::Padding(padding_bytes),
         };

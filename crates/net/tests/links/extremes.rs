@@ -92,6 +92,7 @@ fn no_packet_makes_a_courier_panic_spin_or_amplify() {
                         round_trip_ms: 0,
                         mark: 0,
                         is_clean: false,
+                        kbit_s: 0,
                         message,
                         tail: Tail::Padding(padding_bytes),
                     };
@@ -160,6 +161,7 @@ async fn visit(server: SocketAddr, seed: u64) -> (usize, usize) {
         round_trip_ms,
         mark: 255,
         is_clean,
+        kbit_s: 0,
         message: &message,
         tail: Tail::Padding(700),
     };

@@ -34,6 +34,7 @@ async fn raw_pipe(server: &mut Node, frames: &[u8]) -> (TcpStream, ConnectionId,
         round_trip_ms: 300,
         mark: 0,
         is_clean: false,
+        kbit_s: 0,
         message: &message,
         tail: Tail::Padding(0),
     };

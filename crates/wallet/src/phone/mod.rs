@@ -402,7 +402,7 @@ impl Phone {
             input = radio.next_input() => Some(input),
             () = sleep_until(wake_at.unwrap_or_else(Instant::now)), if wake_at.is_some() => None,
         };
-        radio.tell_of_losses(&mut self.wallet);
+        radio.tell_of_link(&mut self.wallet);
         let waiting = std::iter::from_fn(|| radio.waiting_input());
         for input in first.into_iter().chain(waiting).take(MAX_TURN_INPUTS) {
             self.wallet.handle(self.clock.unix_ms(), input);

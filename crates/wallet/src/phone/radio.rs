@@ -118,11 +118,11 @@ impl Radio {
         Some(format!("no answer from {relay} ({cause})"))
     }
 
-    pub fn tell_of_losses(&self, wallet: &mut Wallet) {
+    pub fn tell_of_link(&self, wallet: &mut Wallet) {
         for (&connection, link) in &self.links {
             self.switchboard
-                .clean_run(connection)
-                .inspect(|&run| wallet.note_clean_run(link.id, run));
+                .experience(connection)
+                .inspect(|&seen| wallet.note_experience(link.id, seen));
         }
     }
 

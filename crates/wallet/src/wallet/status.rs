@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tallyfern_channel::Channel;
-use tallyfern_net::datagram::{CleanRun, Outlook};
+use tallyfern_net::datagram::{Experience, Outlook};
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::directory::Directory;
@@ -64,15 +64,15 @@ impl Wallet {
         let is_shared = self.parts.speed().is_link_unmeasured()
             || (self.parts.link.seemed_narrow() && calls_towers);
         let is_sparing = self.parts.link.effort().is_sparing(self.parts.context.now_ms());
-        let (urgency, clean_run) =
-            (self.parts.link.effort().urgency(), self.parts.link_history.clean_run);
-        Outlook { round_trip, is_shared, is_sparing, urgency, clean_run }
+        let (urgency, experience) =
+            (self.parts.link.effort().urgency(), self.parts.link_history.experience());
+        Outlook { round_trip, is_shared, is_sparing, urgency, experience }
     }
 
-    /// What the transport has seen of losses on `link`, for the next [`Self::outlook`].
-    pub fn note_clean_run(&mut self, link: LinkId, run: CleanRun) {
+    /// What the transport has seen of `link`, for the next [`Self::outlook`].
+    pub fn note_experience(&mut self, link: LinkId, seen: Experience) {
         if self.parts.link.is_relay_link(link) {
-            self.parts.link_history.note_clean_run(run);
+            self.parts.link_history.note_experience(seen);
         }
     }
 

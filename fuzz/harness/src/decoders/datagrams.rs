@@ -18,6 +18,7 @@ const HELLO: Hello = Hello {
     round_trip_ms: 300,
     mark: 0,
     is_clean: false,
+    kbit_s: 0,
     message: &[1; 120],
     tail: Tail::Padding(200),
 };

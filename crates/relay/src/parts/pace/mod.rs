@@ -63,6 +63,10 @@ impl Pace {
         self.rate.pause_until(self.ready_at_us);
     }
 
+    pub fn has_led_for(&self, ms: u64, now_ms: u64) -> bool {
+        self.ready_at_us / 1000 + ms <= now_ms
+    }
+
     pub fn on_committed(&mut self, turn_ms: u64, now_ms: u64) {
         self.delay.on_committed(turn_ms, now_ms);
     }

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use tallyfern_wire::limits::{
-    LETTER_BATCH_MS, MAX_ANNOUNCED_LETTERS, MAX_CLAIM_HASHES, MAX_CLAIMED_PAYMENTS,
+    LETTER_BATCH_MS, MAX_ANNOUNCED_LETTERS, MAX_CLAIM_HASHES, MAX_CLAIMED_PAYMENTS, NAP_MS,
 };
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::{Height, PaymentHash, ReleaseToken};
 
 use crate::parts::mail::LetterRank;
-use crate::timing::{APPETITE_MS, GATHER_MS, LONGEST_RELEASE_GAP_MS, NAP_MS, ROTATION_MS};
+use crate::timing::{APPETITE_MS, GATHER_MS, LONGEST_RELEASE_GAP_MS, ROTATION_MS};
 
 /// A phone's first claim waits behind all that it was shown, so a link must prove itself before it
 /// gets much of a long backlog. The greeting has these, which are enough to measure it.
@@ -68,6 +68,18 @@ impl Appetite {
 
     pub fn is_worth_keeping(self) -> bool {
         self == Self::Narrow || self.places() > WHOLE_BACKLOG
+    }
+
+    /// For a leader that has just taken over, and so knows only the claims that stand. Their phone
+    /// would cancel them for want of their letters, and they were made to fit its link.
+    pub fn or_of_claims(self, in_claims: usize, at_ms: u64) -> Self {
+        match self {
+            Self::Unknown if in_claims > NARROW_BATCH => Self::Earned {
+                places: (BATCHES_SHOWN * in_claims).min(MAX_ANNOUNCED_LETTERS),
+                at_ms,
+            },
+            _ => self,
+        }
     }
 
     pub fn at(self, now_ms: u64) -> Self {
@@ -134,6 +146,11 @@ impl Showing {
     /// How many letters the link carries in the time of one batch, if the phone has said.
     pub fn most(&self) -> Option<usize> {
         self.most
+    }
+
+    /// The places that the phone has earned by its claims, if those are more than any greeting has.
+    pub fn busy_places(&self) -> Option<usize> {
+        Some(self.appetite.places()).filter(|&places| places > WHOLE_BACKLOG)
     }
 
     pub fn is_narrow(&self) -> bool {

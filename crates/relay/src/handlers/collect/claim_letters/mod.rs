@@ -6,6 +6,7 @@ mod sales;
 
 use std::collections::BTreeSet;
 
+use tallyfern_wire::limits::NAP_MS;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::Release;
@@ -30,7 +31,11 @@ impl ClaimLettersHandler<'_> {
             self.gauges.stopwatches_mut().start(connection, Goal::Paid, hash, self.context.now_ms);
         }
         // A phone that now has a slower link gets fewer letters the next time.
-        let appetite = self.sessions.take_appetite(&phone).at(self.context.now_ms);
+        let now_ms = self.context.now_ms;
+        let mut appetite = self.sessions.take_appetite(&phone).at(now_ms);
+        if !self.pace.has_led_for(NAP_MS, now_ms) {
+            appetite = appetite.or_of_claims(in_claims, now_ms);
+        }
         let drafted = self.sessions[&connection].letters().notes();
         let locked =
             self.sessions[&connection].letters_mut().start_afresh(waiting, appetite, in_claims);
