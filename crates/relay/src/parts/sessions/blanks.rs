@@ -3,14 +3,18 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use tallyfern_wire::PaymentHash;
+use tallyfern_wire::limits::{MAX_ANNOUNCED_LETTERS, SLOW_LINK_MS};
 
 use super::Session;
 use super::letters::Letters;
 use super::showing::FIRST_PLACES;
 use crate::timing::{PHONE_ANSWER_MS, RELEASE_OVERDUE_MS, WARY_MS};
 
-/// One late lock holds all of them up. A longer backlog goes in batches of what is locked.
+/// One late lock holds all of them up. A longer backlog goes in batches of what is locked, unless its
+/// payee has lately claimed as many.
 const MOST_LETTERS: usize = 256;
+/// A letter that has gone unanswered for longer is not kept for a backlog's sake.
+const LONGEST_ANSWER_MS: u64 = SLOW_LINK_MS + PHONE_ANSWER_MS;
 /// The pause after a blank draft that has failed doubles so many times.
 const MOST_DOUBLINGS: u32 = 6;
 /// It is short again once so many have been backed.
@@ -29,7 +33,10 @@ pub(super) struct Blanks {
 
 impl Blanks {
     pub fn on_told(&mut self, hash: PaymentHash, now_ms: u64) {
-        if self.told.len() == MOST_LETTERS {
+        let is_old = |&(at_ms, _): &(u64, _)| at_ms + LONGEST_ANSWER_MS < now_ms;
+        while self.told.len() >= MOST_LETTERS && self.told.pop_front_if(|it| is_old(it)).is_some() {
+        }
+        if self.told.len() == MAX_ANNOUNCED_LETTERS {
             self.told.pop_front();
         }
         self.told.push_back((now_ms, hash));
@@ -44,6 +51,7 @@ impl Session {
         // Only the phone can measure its link, so a greeting stays short.
         let most = if self.is_ready() { MOST_LETTERS } else { FIRST_PLACES };
         let is_short = shown.in_line().next().is_none() && shown.in_places().nth(most).is_none();
+        let is_short = is_short || (self.is_ready() && shown.busy_places().is_some());
         let is_free = blanks.paused_until_ms <= now_ms && letters.blocked.is_none();
         (is_short && is_free && !shown.is_narrow()).then_some(())?;
         let answer_ms = self.presence.round_trip_ms() + PHONE_ANSWER_MS;
@@ -54,9 +62,7 @@ impl Session {
         let unanswered = told.map(|(_, hash)| hash).chain(&letters.unsent);
         let unanswered = unanswered.filter(|it| shown.has(it) && shown.token(it).is_none());
         let released = letters.attempts.keys().filter(|it| letters.expects_lock(it));
-        let likely =
-            BTreeSet::from_iter(unanswered.chain(released).copied().chain(letters.locked()));
-        (likely.len() <= shown.most_in_a_batch()).then_some(likely)
+        Some(BTreeSet::from_iter(unanswered.chain(released).copied().chain(letters.locked())))
     }
 }
 

@@ -40,15 +40,19 @@ impl ClaimLettersHandler<'_> {
         let mut faces = Vec::from_iter(free.filter(may_get_lock).map(|it| it.letter.face));
         // An urgent letter must not wait behind a miss, and a sale's notes go only together.
         let is_plain = |it: &Face| self.has_blank_lead(*it) && !letters.is_in_a_sale(&it.hash);
-        if !faces.iter().all(is_plain) || faces.iter().all(|&it| letters.is_ready(it)) {
+        if !faces.iter().all(is_plain) {
             return Vec::new();
         }
         faces.sort_by_key(|it| it.expiry);
-        let mut batch = ClaimBatch::new(self.settings.margins());
-        if total(&faces) > most || !batch.has_places(&faces) {
+        let (mut batch, mut places) =
+            (ClaimBatch::new(self.settings.margins()), 0..session.shown().most_in_a_batch());
+        faces.retain(|&face| {
+            let fits = batch.has_place(face.amount) && places.next().is_some();
+            fits.then(|| batch.add(face)).is_some()
+        });
+        if total(&faces) > most || faces.iter().all(|&it| letters.is_ready(it)) {
             return Vec::new();
         }
-        faces.iter().for_each(|&face| batch.add(face));
         // No payer's choice makes a blank lock stand longer than a payee can ask for.
         let margins = self.settings.margins();
         let life =
