@@ -350,6 +350,29 @@ fn what_is_vouched_for_goes_once_and_to_one_address() {
 }
 
 #[test]
+fn a_backlog_that_is_vouched_for_goes_in_the_first_round_trip_at_the_rate_that_the_hello_tells() {
+    let sent_bytes = |vouched_bytes, kbit_s| {
+        let mut server = Courier::answering(300, false);
+        server.vouch(vouched_bytes);
+        server.push(BytesMut::zeroed(200_000));
+        let (message, tail) = (&[0; 96], Tail::Padding(700));
+        let hello =
+            Hello { stamp: 0, round_trip_ms: 0, mark: 0, is_clean: false, kbit_s, message, tail };
+        server.on_hello(ms(0), address(2), &hello);
+        let mut reach = 0;
+        for now in (0..150).map(ms) {
+            while let Some((_, packet)) = server.next_packet(now, false) {
+                reach = reach.max(packet.offset as usize + packet.data.len());
+            }
+        }
+        reach
+    };
+    assert_eq!(sent_bytes(240_000, 16_000), 200_000);
+    assert!((WINDOW_BYTES..40_000).contains(&sent_bytes(240_000, 1000)));
+    assert!(sent_bytes(WINDOW_BYTES, 16_000) < WINDOW_BYTES + 1200);
+}
+
+#[test]
 fn a_long_greeting_is_not_sent_twice_over_a_link_that_turns_out_narrow() {
     let mut network = Network::new(Weather { per_byte: ms(1), round_trip: ms(200), ..FAIR }, 0);
     network.run_for(ms(50));

@@ -10,6 +10,7 @@ mod cuts;
 mod drafts;
 mod hellos;
 mod large_turns;
+mod merchants;
 mod offers;
 mod outboxes;
 mod releases;
