@@ -25,7 +25,7 @@ fn busy_world(replicas: usize) -> World {
 }
 
 #[test]
-fn a_busy_payees_backlog_after_a_nap_is_drafted_before_its_locks_have_come() {
+fn a_busy_payees_backlog_after_a_nap_is_drafted_with_its_letters() {
     let mut world = busy_world(1);
     world.run_for(2 * RTT_MS);
     world.sleep(PAYEE);
@@ -34,7 +34,7 @@ fn a_busy_payees_backlog_after_a_nap_is_drafted_before_its_locks_have_come() {
     let down = Heard::between(&mut world, DOWN);
     world.wake(PAYEE);
     wait(&mut world, |world| shown!(world, PAYEE, Received) == 2 * BATCH);
-    assert_eq!(down.times(has_blank_locks), [down.times(is_welcome)[0] + RTT_MS]);
+    assert_eq!(down.times(has_blank_locks), down.times(is_welcome));
     assert_eq!(down.count(is_claim_draft), 1);
     finish_with_no_close(&mut world);
 }
@@ -45,7 +45,9 @@ fn a_new_leader_shows_all_the_letters_of_a_large_claim_so_that_it_is_not_cancell
     save_batch(&mut world);
     let leader = world.leader(1).unwrap();
     let has_large_claim = |it: &ToPhone| matches!(it, ToPhone::Step(it) if it.commitment.is_some());
-    wait(&mut world, |world| world.hosted_channel(PAYEE).newest_state().claimed_hashes().count() > 200);
+    wait(&mut world, |world| {
+        world.hosted_channel(PAYEE).newest_state().claimed_hashes().count() > 200
+    });
     lose(&mut world, (leader, Party::Phone(PAYEE)), has_large_claim);
     world.kill(leader, Death::PowerCut);
     world.tap(|frame, _| {

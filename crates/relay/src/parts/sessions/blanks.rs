@@ -8,6 +8,7 @@ use tallyfern_wire::limits::{MAX_ANNOUNCED_LETTERS, SLOW_LINK_MS};
 use super::Session;
 use super::letters::Letters;
 use super::showing::FIRST_PLACES;
+use crate::parts::channels::Channels;
 use crate::timing::{PHONE_ANSWER_MS, RELEASE_OVERDUE_MS, WARY_MS};
 
 /// One late lock holds all of them up. A longer backlog goes in batches of what is locked, unless its
@@ -15,6 +16,8 @@ use crate::timing::{PHONE_ANSWER_MS, RELEASE_OVERDUE_MS, WARY_MS};
 const MOST_LETTERS: usize = 256;
 /// A letter that has gone unanswered for longer is not kept for a backlog's sake.
 const LONGEST_ANSWER_MS: u64 = SLOW_LINK_MS + PHONE_ANSWER_MS;
+/// A backlog's locks take this much longer than one does.
+const LOCKS_IN_A_MS: usize = 4;
 /// The pause after a blank draft that has failed doubles so many times.
 const MOST_DOUBLINGS: u32 = 6;
 /// It is short again once so many have been backed.
@@ -44,6 +47,14 @@ impl Blanks {
 }
 
 impl Session {
+    /// Whether a busy payee's draft is to follow the letters that follow its welcome, and have them all.
+    pub fn drafts_behind_backlog(&self, channels: &Channels) -> bool {
+        let channel = self.tag.and_then(|tag| channels.open(&tag));
+        (self.letters.shown.busy_places().is_some() && self.letters.unsent.len() > FIRST_PLACES)
+            && (self.agenda.offer_count() == 0 && self.letters.notes().is_empty())
+            && channel.is_some_and(|it| it.draft_base().is_some())
+    }
+
     /// The letters that are locked, and those that should be by the time that the phone's signature is
     /// needed. They were sent at least `least_age_ms` ago. `None` if no blank draft is to go now.
     pub fn likely_letters(&self, least_age_ms: u64, now_ms: u64) -> Option<BTreeSet<PaymentHash>> {
@@ -51,7 +62,7 @@ impl Session {
         // Only the phone can measure its link, so a greeting stays short.
         let most = if self.is_ready() { MOST_LETTERS } else { FIRST_PLACES };
         let is_short = shown.in_line().next().is_none() && shown.in_places().nth(most).is_none();
-        let is_short = is_short || (self.is_ready() && shown.busy_places().is_some());
+        let is_short = is_short || (self.is_greeted() && shown.busy_places().is_some());
         let is_free = blanks.paused_until_ms <= now_ms && letters.blocked.is_none();
         (is_short && is_free && !shown.is_narrow()).then_some(())?;
         let answer_ms = self.presence.round_trip_ms() + PHONE_ANSWER_MS;
@@ -75,9 +86,10 @@ impl Letters {
     /// When the relay gives up on the locks for a blank draft that the phone has signed. A miss gains
     /// nothing unless other payments `are_held_up`.
     pub fn backing_due_ms(&mut self, are_held_up: bool, usual_lock_ms: u64, now_ms: u64) -> u64 {
+        let backlog_ms = (self.shown.in_places().len() / LOCKS_IN_A_MS) as u64;
         let wait_ms =
             if are_held_up { self.lock_wait_ms(usual_lock_ms) } else { RELEASE_OVERDUE_MS };
-        self.await_backing(now_ms) + wait_ms
+        self.await_backing(now_ms) + wait_ms + backlog_ms
     }
 
     /// Gives the time since which the phone's signature has waited.

@@ -33,7 +33,8 @@ impl Overdrafts {
     /// `None` unless that gives more than `draw` could. What the greeting does not need is lost.
     pub fn draw_savings(&mut self, phone: PhoneId, greeting_bytes: usize) -> Option<usize> {
         let saved = self.saved.remove(&phone)?;
-        Some(saved.min(greeting_bytes * 6 / 5)).filter(|&drawn| drawn > WINDOW_BYTES)
+        // That allows for the datagrams' headers, and for the draft that follows the letters.
+        Some(saved.min(greeting_bytes * 3 / 2)).filter(|&drawn| drawn > WINDOW_BYTES)
     }
 
     /// The phone has sent `bytes` in a session, and so has had its greeting. Gives what is left over.

@@ -337,7 +337,7 @@ impl Showing {
         Some(hash)
     }
 
-    pub fn in_places(&self) -> impl Iterator<Item = &PaymentHash> {
+    pub fn in_places(&self) -> impl ExactSizeIterator<Item = &PaymentHash> {
         self.shown.keys()
     }
 
@@ -414,6 +414,9 @@ impl Showing {
         self.claimed[1] += payments;
         self.claims += 1;
         let places = 2 * self.claimed[0].max(self.claimed[1]);
+        // A busy payee whose link is measured keeps over a nap what it has had while awake.
+        let is_busy = places > WHOLE_BACKLOG && self.most.is_some();
+        let places = if is_busy { places.max(USUAL_PLACES) } else { places };
         let carried = self.most.map_or(usize::MAX, |most| BATCHES_SHOWN * most);
         let places = places.min(carried).min(MAX_ANNOUNCED_LETTERS);
         (self.appetite, self.in_claims) = (Appetite::Earned { places, at_ms: now_ms }, 0);

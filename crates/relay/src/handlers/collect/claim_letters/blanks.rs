@@ -30,7 +30,8 @@ impl ClaimLettersHandler<'_> {
         let (session, now_ms) = (&self.sessions[&connection], self.context.now_ms);
         let (letters, mailbox) = (session.letters(), self.mail.mailbox(session.phone()));
         // A busy payee's next draft comes soon, and the latest letters' locks would hold this one up.
-        let least_age_ms = if is_behind_claim { self.usual_lock_ms() } else { 0 };
+        let least_age_ms =
+            if is_behind_claim && session.is_ready() { self.usual_lock_ms() } else { 0 };
         let likely = session.likely_letters(least_age_ms, now_ms).unwrap_or_default();
         let may_get_lock = |it: &&Mail| {
             letters.is_ready(it.letter.face)

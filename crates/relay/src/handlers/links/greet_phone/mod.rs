@@ -98,7 +98,10 @@ impl GreetPhoneHandler<'_> {
     /// The towers have answered, or are waited for no longer. Adds a draft or an invitation.
     pub fn finish_greeting(&mut self, connection: ConnectionId) {
         self.sessions[&connection].put_early_offers_off();
-        self.update_channel().propose_to_phone(connection);
+        let has_backlog = self.sessions[&connection].drafts_behind_backlog(&self.channels);
+        if !has_backlog {
+            self.update_channel().propose_to_phone(connection);
+        }
         self.claim_letters().end_drafted_sales(connection);
         self.sessions[&connection].note_lack_of_room(
             &self.channels,
@@ -110,5 +113,9 @@ impl GreetPhoneHandler<'_> {
         self.update_channel().draft_blank(connection);
         self.sessions[&connection].welcome(&self.channels, &self.mail, self.context.now_ms);
         self.sessions[&connection].follow_greeting_in_brief(&self.payments);
+        if has_backlog {
+            self.update_channel().propose_to_phone(connection);
+            self.update_channel().draft_blank(connection);
+        }
     }
 }
