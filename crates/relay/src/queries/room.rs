@@ -3,14 +3,14 @@
 
 use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tallyfern_wire::directory::RelayStatus;
-use tallyfern_wire::limits::MAX_RENEWAL_ROUND_TRIP_MS;
+use tallyfern_wire::limits::{MAX_RENEWAL_ROUND_TRIP_MS, SLOW_LINK_MS};
 use tallyfern_wire::{Amount, ConnectionId, Height, PhoneId, Tag};
 
 use crate::borrows::RoomQuery;
 use crate::parts::channels::ChannelRecord;
 use crate::parts::liquidity::{MIN_TAKE_BACK, MIN_TOP_UP, is_worn};
 use crate::plan::Size;
-use crate::timing::IDLE_ROOM_BLOCKS;
+use crate::timing::{FRESH_TOP_UP_BLOCKS, IDLE_ROOM_BLOCKS};
 use crate::upgrade::is_outdated;
 
 /// A till is never idle, and each splice stops it. So one brings room for this long at its pace,
@@ -38,8 +38,25 @@ impl RoomQuery<'_> {
         }
     }
 
-    /// For a phone that has just been paid all that waited, and may run out the next time.
     pub fn room_ahead(&self, connection: ConnectionId) -> Option<Amount> {
+        self.room_for_next_time(connection).or_else(|| self.first_room(connection))
+    }
+
+    /// For a phone with next to no room, on a link so slow that a top-up would make a payment late.
+    /// It gets what a new phone would. A channel that has only just been signed got all that it could.
+    fn first_room(&self, connection: ConnectionId) -> Option<Amount> {
+        let (session, record) = (&self.sessions[&connection], self.record_of(connection)?);
+        let room = record.channel.state().balances.host;
+        let is_worth = room < MIN_TOP_UP / 2
+            && session.presence().round_trip_ms() >= SLOW_LINK_MS
+            && self.chain.height() >= record.signed_at + FRESH_TOP_UP_BLOCKS
+            && self.may_splice_unasked();
+        let most = || self.most_ahead(0, 0).min(self.settings.max_room);
+        Some(room + MIN_TOP_UP).filter(|&wanted| is_worth && wanted <= most())
+    }
+
+    /// For a phone that has just been paid all that waited, and may run out the next time.
+    fn room_for_next_time(&self, connection: ConnectionId) -> Option<Amount> {
         let (session, record) = (&self.sessions[&connection], self.record_of(connection)?);
         let (room, enough) = (record.channel.state().balances.host, self.enough_room(connection));
         let is_worth = session.shown().has_claimed()

@@ -790,3 +790,33 @@ fn a_payee_near_its_cutoff_is_paid_though_its_relay_is_far_from_the_towers() {
     assert_eq!(crate::closers(&world), [], "the channel is closed");
     assert_eq!(shown!(world, PAYEE, Received), 1, "it is refunded");
 }
+
+#[test]
+fn a_withdrawal_on_a_slow_link_waits_for_the_letters_and_the_outbox() {
+    for (letters, queued) in [(1, 0), (0, 4)] {
+        let mut world = world();
+        (0..letters).for_each(|_| _ = hold(&mut world, PAYER, PAYEE, LONG));
+        world.env.shape.phone_rtt_ms = 3000;
+        world.run_for(20_000);
+        (0..queued).for_each(|_| _ = world.pay(PAYEE, PAYER, 100, Expiry::After(60)).unwrap());
+        world.withdraw(PAYEE, 100_000).unwrap();
+        world.wake(PAYEE);
+        assert!(world.run_until(60_000, |world| shown!(world, PAYEE, Spliced) == 1));
+        assert_eq!(
+            (shown!(world, PAYEE, Received), shown!(world, PAYEE, Saved)),
+            (letters, queued)
+        );
+    }
+}
+
+#[test]
+fn an_idle_phone_with_no_room_is_lent_some_only_on_a_slow_link() {
+    for (rtt_ms, splices) in [(100, 0), (3000, 1)] {
+        let mut world = World::new(Shape { phones: 2, phone_room: 0, ..Shape::default() });
+        world.run_to_height(world.height() + 30);
+        world.env.shape.phone_rtt_ms = rtt_ms;
+        world.wake(PAYEE);
+        world.run_for(120_000);
+        assert_eq!(shown!(world, PAYEE, Spliced), splices);
+    }
+}

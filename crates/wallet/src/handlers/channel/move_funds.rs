@@ -45,17 +45,25 @@ impl MoveFundsHandler<'_> {
         let has_lost_splice = self.unburied.has_lost_splice(home);
         let has_unpaid_notes = self.next_kind() == ChannelKind::PrepaidPhone
             && home.channel.terms().kind != ChannelKind::PrepaidPhone;
-        let may_wait =
-            home.cover.has_gap() || has_unpaid_notes || self.money().deposit_coins().is_some();
-        let is_due = may_wait && !self.letters_go_first();
-        let is_wanted = needs_new_seed || has_lost_splice || withdraws || is_due;
+        let may_wait = (withdraws || self.money().deposit_coins().is_some())
+            || (home.cover.has_gap() || has_unpaid_notes);
+        let is_due = may_wait && !self.letters_go_first() && !self.offers_go_first();
+        let is_wanted = needs_new_seed || has_lost_splice || is_due;
         if is_wanted && self.link.talk().application.ask_for_splice() {
             self.link.say(&ToRelay::WantSplice);
             has_unpaid_notes.then(|| self.link.talk().application.await_invitation());
         }
     }
 
-    /// On a slow link a deposit's splice would make them late.
+    /// On a slow link a splice would keep them from being saved for half a minute.
+    fn offers_go_first(&mut self) -> bool {
+        let until_ms = self.context.online_since_ms() + LETTERS_FIRST_MS;
+        self.link.session().is_some_and(|it| !it.offers.standing().is_empty())
+            && self.link.slow_round_trip_ms().is_some()
+            && !self.effects.is_due(self.context, until_ms)
+    }
+
+    /// On a slow link a splice would make them late.
     fn letters_go_first(&mut self) -> bool {
         let has_letters =
             self.link.session().is_some_and(|it| !it.inbox.is_empty() || it.inbox.has_more());
