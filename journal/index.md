@@ -216,6 +216,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9300](9300-blank-drafts.md) Blank drafts
 - [9320](9320-trying-to-break-blank-drafts.md) Trying to break blank drafts
 - [9340](9340-offers-are-risked-once.md) Offers are risked once
+- [9342](9342-a-backlog-in-one-flight.md) A backlog in one flight
 
 ## Closes and the chain
 
@@ -877,6 +878,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [8041](8041-a-cap-on-trunk-timeouts.md) A cap on trunk locks that time out together
 - [8160](8160-coins-for-all-that-is-saved.md) Coins for all that is saved
 - [8165](8165-what-the-cover-costs.md) What the cover costs
+- [9343](9343-slow-seeds.md) Why slow seeds miss the 30 s
 - [9383](9383-no-fundings-for-towers.md) Towers are sent no fundings
 - [9441](9441-a-code-that-needs-no-coverage.md) A code that needs no coverage
 
@@ -1060,6 +1062,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9002](9002-a-long-hello-on-a-narrow-link.md) A long hello on a link that has become narrow (**overturned** by [9340](9340-offers-are-risked-once.md))
 - [9041](9041-a-long-hello.md) A long hello that nothing waits for (**partly overturned** by [9002](9002-a-long-hello-on-a-narrow-link.md))
 - [9133](9133-a-line-at-the-port.md) A line at the port did not drain a jam
+- [9341](9341-a-clean-link-needs-no-copies.md) A clean link needs no copies
 - [9380](9380-packets-are-not-the-cost.md) Packets are not what the mesh costs
 
 ## Speed and load
