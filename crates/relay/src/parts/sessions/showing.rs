@@ -501,7 +501,7 @@ mod tests {
     #[test]
     fn an_appetite_outlasts_only_a_nap() {
         let appetite = on_a_wide_link(BTreeSet::new()).count_claimed(400, 0);
-        for (woke_ms, places) in [(NAP_MS, 800), (NAP_MS + 1, FIRST_PLACES)] {
+        for (woke_ms, places) in [(NAP_MS, USUAL_PLACES), (NAP_MS + 1, FIRST_PLACES)] {
             let line = (0..3000).map(|it| rank(false, it)).collect();
             let mut showing = Showing::default().afresh(line, appetite.at(woke_ms), 0);
             assert_eq!(show_all(&mut showing).len(), places);
