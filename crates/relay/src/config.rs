@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_admin as admin;
 use tallyfern_net::OwnKeys;
 use tallyfern_wire::config::{FileError, anchor_paths, read_toml};
-use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::crypto::{DhPublic, Secret};
 use tallyfern_wire::directory::{Directory, DirectoryFiles, OwnDirectory, SignedDirectory};
 use tallyfern_wire::features::Features;
 use tallyfern_wire::limits::MAX_AMOUNT;
@@ -16,6 +16,8 @@ use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::rotation::Server;
 use tallyfern_wire::secrets::LinkKeys;
 use tallyfern_wire::{Amount, Height, RelayId, codec};
+
+use crate::io::Node;
 
 const DEFAULT_TRUNK_BALANCE: Amount = 100_000_000_000;
 const MIN_TRUNK_BALANCE: Amount = 1000;
@@ -98,6 +100,17 @@ pub struct Settings {
 }
 
 impl Settings {
+    pub(crate) fn nodes_to_dial(&self) -> Vec<(Node, Vec<String>, DhPublic)> {
+        let directory = &self.directory;
+        let relays = directory.relays.iter().filter(|relay| relay.id > self.id);
+        let relays =
+            relays.map(|relay| (Node::Relay(relay.id), relay.addresses.clone(), relay.link_key));
+        let towers = directory.running_towers();
+        let towers = towers
+            .map(|tower| (Node::Tower(tower.id), vec![tower.address.clone()], tower.link_key));
+        relays.chain(towers).collect()
+    }
+
     /// With the default amounts.
     pub fn new(id: RelayId, seed: Secret, directory: Arc<Directory>) -> Self {
         Self {

@@ -53,6 +53,14 @@ pub(crate) const DOUBLING_MS: u64 = 250;
 pub(crate) const STRAINED_MS: u64 = 2 * DOUBLING_MS;
 /// For this long after such an overload, another wave may follow.
 pub(crate) const WAVE_MS: u64 = 12_000;
+/// A backlog this long keeps towers busy through a lull, and costs a wake twice as much.
+pub(crate) const AIMED_BACKLOG_MS: u64 = 300;
+/// At this one next to nothing starts. A second more, and phones dial their towers (R19).
+pub(crate) const LONGEST_BACKLOG_MS: u64 = 3000;
+/// All of a wake's work has reached its towers so long after its greeting.
+pub(crate) const WAKES_WORK_MS: u64 = 2000;
+/// The guess at what towers can take changes over so long. Any quicker, and it swings.
+pub(crate) const GUESS_MEMORY_MS: u64 = 5000;
 /// Nothing starts for this long after inputs have been queueing.
 pub(crate) const OVERLOAD_PAUSE_US: u64 = 20_000;
 /// A new leader's links to towers and relays are up by then. A greeting without them would lack the
@@ -126,7 +134,9 @@ pub(crate) const TOWER_LAG_MS: u64 = 240;
 pub(crate) const TOWER_LAG_KEPT_MS: u64 = 10_000;
 /// A phone renews its channel when it finds its records gone. One that is in use does so by then.
 pub(crate) const LOST_RECORDS_BLOCKS: Height = MAX_EXPIRY_BLOCKS;
-/// How long a phone's request waits for its towers' answers.
+/// With a backlog this long, a group gets no new claim that the channel's second could take sooner.
+pub(crate) const SHUNNED_BACKLOG_MS: u64 = 300;
+/// A phone's request is late after this, and makes way for its later ones. Its answers still count.
 pub(crate) const TOWER_REQUEST_MS: u64 = 3000;
 /// On a busy relay, what no payee waits for goes to a tower no sooner than this after the last frame.
 pub(crate) const TOWER_GAP_MS: u64 = 100;

@@ -354,6 +354,8 @@ pub enum ToPhone {
     Pass(Allowance),
     /// Ahead of the first `LockedLetter` of a published state. The close may have overtaken them.
     Successes(Tag, StateNumber, Vec<Signature>),
+    /// This is the channel's first group, and only its second would take a claim now.
+    Stalled(GroupId),
 }
 
 /// How much of a sale the letters are that a payee names together.

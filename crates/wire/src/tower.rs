@@ -108,14 +108,20 @@ impl GrantSum {
     }
 }
 
-/// It comes wrapped, in a frame with no [`FromTower`], and is too short to be taken for one.
+/// What a tower tells a relay of its own accord. It comes wrapped, in a frame with no [`FromTower`],
+/// and is too short to be taken for one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum GrantAnswer {
+pub enum Remark {
     /// Only for a grant for records that is no renewal.
     Kept(Tag),
     /// The tower has no room for some grant just now.
     Refused,
+    /// The relay's oldest frame has waited so many milliseconds for the tower's time.
+    Backlog(u16),
 }
+
+/// A tower tells a relay of a backlog that is at least this long, and this often.
+pub const BACKLOG_EVERY_MS: u64 = 100;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FromTower {

@@ -4,6 +4,7 @@ mod amends;
 mod bare_reveals;
 mod batching;
 mod breaches;
+mod busy_towers;
 mod called_off;
 #[path = "../common/mod.rs"]
 mod common;

@@ -1,11 +1,11 @@
 //! Frames that wait for the tower. Whoever has had the least of its time goes next.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tallyfern_net::ConnectionId;
 use tallyfern_wire::frame::{self, Frames};
-use tallyfern_wire::tower::ToTower;
+use tallyfern_wire::tower::{BACKLOG_EVERY_MS, Remark, ToTower};
 
 use crate::settings::Role;
 
@@ -14,6 +14,7 @@ const WHOLE_FRAME_BYTES: usize = 16 << 10;
 /// Past this, the party with the most waiting loses it all, and sends it again on new links.
 const ROOM_BYTES: usize = 64 << 20;
 const FRAME_OVERHEAD_BYTES: usize = 64;
+const BACKLOG_EVERY: Duration = Duration::from_millis(BACKLOG_EVERY_MS);
 
 /// All phones are one party, as anybody can be any number of them.
 #[derive(Default)]
@@ -23,6 +24,7 @@ pub(super) struct Lobby {
     bytes: usize,
     /// What the party that was last served had used. One that comes back has saved up no more.
     level: Duration,
+    warned_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -36,6 +38,7 @@ struct Waiting {
     from: ConnectionId,
     frame: Vec<u8>,
     is_part: bool,
+    since: Instant,
 }
 
 impl Waiting {
@@ -61,8 +64,8 @@ impl Lobby {
     /// Returns the connections that have lost frames, which must be closed.
     pub fn push(&mut self, from: ConnectionId, frame: Vec<u8>) -> BTreeSet<ConnectionId> {
         let Some(&party) = self.parties.get(&from) else { return BTreeSet::new() };
-        let (line, waiting) =
-            (self.lines.entry(party).or_default(), Waiting { from, frame, is_part: false });
+        let line = self.lines.entry(party).or_default();
+        let waiting = Waiting { from, frame, is_part: false, since: Instant::now() };
         line.used = line.used.max(self.level);
         line.bytes += waiting.bytes();
         self.bytes += waiting.bytes();
@@ -92,7 +95,7 @@ impl Lobby {
                 let mut parts = split(next.frame).into_iter();
                 next.frame = parts.next().unwrap_or_default();
                 for frame in parts.rev() {
-                    let part = Waiting { from: next.from, frame, is_part: true };
+                    let part = Waiting { frame, is_part: true, ..next };
                     line.bytes += part.bytes();
                     self.bytes += part.bytes();
                     line.frames.push_front(part);
@@ -100,6 +103,29 @@ impl Lobby {
             }
             return Some((party, next.from, next.frame));
         }
+    }
+
+    /// A frame for each relay whose own have waited long, so that it starts less.
+    pub fn take_warnings(&mut self, now: Instant) -> Vec<(ConnectionId, Vec<u8>)> {
+        if self.is_empty() || self.warned_at.is_some_and(|at| now < at + BACKLOG_EVERY) {
+            return Vec::new();
+        }
+        self.warned_at = Some(now);
+        let relays = self.lines.iter().filter(|(party, _)| matches!(party, Role::Relay(_)));
+        let warn = |(_, line): (_, &Line)| {
+            let waited = now.saturating_duration_since(line.frames.front()?.since);
+            (waited >= BACKLOG_EVERY).then_some(())?;
+            let (mut frames, ms) = (Frames::default(), waited.as_millis().try_into());
+            frames.push_wrapped(&Remark::Backlog(ms.unwrap_or(u16::MAX)));
+            Some((line.frames.back()?.from, frames.take().next()?))
+        };
+        relays.filter_map(warn).collect()
+    }
+
+    /// Any relay can give itself a backlog, and must not keep its phones from the tower by that (R19).
+    pub fn are_most_relays(&self, count: usize) -> bool {
+        let relays = || self.lines.keys().filter(|it| matches!(it, Role::Relay(_))).count();
+        count >= 2 && 2 * count > relays()
     }
 
     pub fn charge(&mut self, party: Role, time: Duration) {
@@ -137,6 +163,21 @@ mod tests {
             served[from as usize] += 1;
         }
         assert_eq!(served, [10, 100]);
+    }
+
+    #[test]
+    fn a_relay_whose_frames_wait_long_is_told_so_and_not_too_often() {
+        let mut lobby = lobby_of_two_relays();
+        lobby.open(ConnectionId(2), Role::Phone);
+        [1, 2].into_iter().for_each(|it| _ = lobby.push(ConnectionId(it), vec![1]));
+        let since = lobby.lines[&Role::Relay(RelayId(1))].frames[0].since;
+        let told = [50, 300, 350, 400].map(|ms| {
+            let warnings = lobby.take_warnings(since + Duration::from_millis(ms)).into_iter();
+            Vec::from_iter(warnings.map(|(to, it)| (to.0, frame::messages(&it).unwrap())))
+        });
+        let warning = |ms| vec![(1, vec![Remark::Backlog(ms)])];
+        assert_eq!(told, [vec![], warning(300), vec![], warning(400)]);
+        assert!(!lobby.are_most_relays(1));
     }
 
     #[test]

@@ -7,7 +7,7 @@ use tallyfern_wire::diary::{
 };
 use tallyfern_wire::envelope::Finding::{self, Full, Good};
 use tallyfern_wire::envelope::Record;
-use tallyfern_wire::tower::{FromTower, Grant, GrantAnswer, RequestId, ToTower};
+use tallyfern_wire::tower::{FromTower, Grant, Remark, RequestId, ToTower};
 use tallyfern_wire::{Tag, codec, frame};
 
 use crate::rig::{BURY_BLOCKS, RELAY, Rig};
@@ -55,7 +55,7 @@ fn is_granted(rig: &mut Rig, link: ConnectionId, tag: Tag, is_renewal: bool) -> 
     send(rig, Through(link), &ToTower::Grant(Grant { tag, diary: None, is_renewal }));
     let frame = rig.overhear(0, link).concat();
     assert_eq!(frame::messages::<FromTower>(&frame), Ok(Vec::new()));
-    frame::messages(&frame) == Ok(vec![GrantAnswer::Kept(tag)])
+    frame::messages(&frame) == Ok(vec![Remark::Kept(tag)])
 }
 
 fn grant_diary(rig: &mut Rig, tag: Tag, wallet: usize) {

@@ -15,6 +15,11 @@ impl SpeedQuery<'_> {
         self.link.patience_ms(round_trips, usual)
     }
 
+    /// How long towers may take to answer through the relay.
+    pub fn relayed_patience_ms(&self) -> u64 {
+        self.patience_ms(2).max(self.link.towers_patience_ms(self.context.now_ms()))
+    }
+
     /// As [`Self::transfer_ms`], behind what the phone has sent already.
     pub fn upload_ms(&self, bytes: u64) -> u64 {
         let queued_ms = self.link.connection().map_or(0, |it| it.queued_ms(self.context.now_ms()));

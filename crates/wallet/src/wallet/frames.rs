@@ -161,6 +161,7 @@ impl Wallet {
             ToPhone::MakesWay(it) => self.parts.link.talk().inbox.expect_way(it),
             ToPhone::MoreOutcomes(more) => self.parts.link.talk().offers.expect_more_outcomes(more),
             ToPhone::LetterWithdrawn(hash) => drop(self.parts.link.talk().inbox.withdraw(&hash)),
+            ToPhone::Stalled(group) => self.parts.consult_towers().on_group_stalled(group),
             ToPhone::Unreached(request) => {
                 self.parts.towers.on_group_unreached(request, &self.parts.context)
             }

@@ -1,7 +1,7 @@
 //! Having towers keep room for each funded channel and its diary, which no one else can fill.
 
 use tallyfern_wire::diary::DiaryName;
-use tallyfern_wire::tower::{Grant, GrantAnswer};
+use tallyfern_wire::tower::{Grant, Remark};
 use tallyfern_wire::{Tag, TowerId};
 
 use crate::borrows::GrantRoomHandler;
@@ -30,13 +30,14 @@ impl GrantRoomHandler<'_> {
         }
     }
 
-    pub fn on_answer(&mut self, tower: TowerId, answer: GrantAnswer) {
+    pub fn on_answer(&mut self, tower: TowerId, answer: Remark) {
         let grants = self.towers.grants_mut();
         match answer {
-            GrantAnswer::Refused => grants.on_refusal(tower, self.context.now_ms),
+            Remark::Refused => grants.on_refusal(tower, self.context.now_ms),
             // On one tower's word, strangers would get the grants that are kept for renewals.
-            GrantAnswer::Kept(tag) if grants.on_kept(tag, tower) => self.channels.note_grant(&tag),
-            GrantAnswer::Kept(_) => {}
+            Remark::Kept(tag) if grants.on_kept(tag, tower) => self.channels.note_grant(&tag),
+            Remark::Kept(_) => {}
+            Remark::Backlog(ms) => self.towers.on_backlog(tower, ms, self.context.now_ms),
         }
     }
 }

@@ -4,6 +4,7 @@
 //! its greeting: what it then starts is charged to the rate, and so delays later wakes instead.
 
 mod delay;
+mod intake;
 mod line;
 mod lobby;
 mod rate;
@@ -14,6 +15,7 @@ use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::{ConnectionId, Height, PhoneId};
 
 use self::delay::Delay;
+use self::intake::Intake;
 use self::line::{Arrival, FAR, Line, Place, place};
 pub(crate) use self::line::{BEGUN, IDLE, LAST};
 pub(crate) use self::lobby::Call;
@@ -43,6 +45,7 @@ pub(crate) struct Pace {
     /// The one that has just left the head of the line.
     called: Option<Place>,
     rate: Rate,
+    intake: Intake,
     /// A new leader's pause ends.
     ready_at_us: u64,
     delay: Delay,
@@ -56,6 +59,15 @@ impl Pace {
 
     pub fn on_slow_turn(&mut self) {
         self.rate.on_slow_turn();
+    }
+
+    /// How long most towers keep this relay's frames waiting.
+    pub fn set_backlog(&mut self, backlog_ms: u64, now_ms: u64) {
+        self.intake.set_backlog(backlog_ms, now_ms);
+    }
+
+    fn is_free(&self, now_ms: u64) -> bool {
+        self.rate.is_free(now_ms) && self.intake.free_at_us() <= now_ms * 1000
     }
 
     pub fn on_ready(&mut self, now_ms: u64) {
@@ -103,7 +115,7 @@ impl Pace {
 
     /// Whether its answers may come so late that a phone or a peer would take it for dead.
     pub fn is_busy(&self, now_ms: u64) -> bool {
-        self.was_strained(now_ms) || self.has_slow_commits()
+        self.was_strained(now_ms) || self.has_slow_commits() || self.intake.has_backlog()
     }
 
     pub fn count_proposal(&mut self, locks: usize) {
@@ -114,7 +126,7 @@ impl Pace {
     pub fn may_greet(&self, phone: &PhoneId, deadline: Height, now_ms: u64) -> bool {
         let own = place(self.rank(deadline), (now_ms, u64::MAX), ConnectionId(0));
         self.line.would_lead(own, now_ms)
-            && self.rate.is_free(now_ms)
+            && self.is_free(now_ms)
             && !self.is_busy(now_ms)
             && !self.lobby.has_call_of(phone)
     }
@@ -145,7 +157,7 @@ impl Pace {
     pub fn call(&mut self, now_ms: u64) -> Option<ConnectionId> {
         let may_start = match self.line.first()? {
             (BEGUN, ..) => self.ready_at_us <= now_ms * 1000,
-            _ => self.rate.is_free(now_ms),
+            _ => self.is_free(now_ms),
         };
         self.called = may_start.then(|| self.line.take_next(now_ms))?;
         let (.., connection) = self.called?;
@@ -191,7 +203,7 @@ impl Pace {
         let own = place(deadline, arrival, connection);
         let has_time = match woke {
             Some(_) => !self.rate.is_overloaded(),
-            None => self.rate.is_free(now_ms),
+            None => self.is_free(now_ms),
         };
         if self.called.is_some_and(|(called, ..)| own.0 <= called)
             || (has_time && self.line.would_lead(own, now_ms))
@@ -214,7 +226,8 @@ impl Pace {
         self.rate.end_turn(now_ms);
         self.lobby.tend(now_ms, effects);
         self.line.first().is_some_and(|(deadline, ..)| {
-            let at_us = if deadline == BEGUN { self.ready_at_us } else { self.rate.free_at_us() };
+            let free_at_us = self.rate.free_at_us().max(self.intake.free_at_us());
+            let at_us = if deadline == BEGUN { self.ready_at_us } else { free_at_us };
             effects.is_due(at_us.div_ceil(1000), Timer::Line)
         })
     }
@@ -222,5 +235,6 @@ impl Pace {
     fn charge(&mut self, payments: usize, now_ms: u64) {
         self.line.count_start();
         self.rate.charge(payments, now_ms);
+        self.intake.charge(now_ms);
     }
 }

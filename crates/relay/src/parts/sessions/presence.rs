@@ -1,5 +1,6 @@
 //! Whether a phone is surely there, and able to claim.
 
+use tallyfern_wire::GroupId;
 use tallyfern_wire::phone::ToPhone;
 
 use crate::timing::{BUSY_AHEAD_MS, PHONE_ANSWER_MS, SESSION_BUSY_MS, WARY_MS};
@@ -10,6 +11,8 @@ pub(crate) struct Presence {
     round_trip_ms: u64,
     /// A payee cannot claim without its towers.
     has_towers: bool,
+    /// The last that it has used, and so the one that its next claim goes to.
+    tower_group: Option<GroupId>,
     wary_until_ms: u64,
     /// The phone has been told that the relay may be silent until then.
     patient_until_ms: u64,
@@ -21,6 +24,7 @@ impl Presence {
             heard_ms,
             round_trip_ms: 0,
             has_towers: false,
+            tower_group: None,
             wary_until_ms: 0,
             patient_until_ms: 0,
         }
@@ -54,6 +58,14 @@ impl Presence {
     /// directly, and would never say so.
     pub fn on_release(&mut self) {
         self.has_towers = true;
+    }
+
+    pub fn tower_group(&self) -> Option<GroupId> {
+        self.tower_group
+    }
+
+    pub fn set_tower_group(&mut self, group: Option<GroupId>) {
+        self.tower_group = group;
     }
 
     pub fn on_towers_answered(&mut self) {

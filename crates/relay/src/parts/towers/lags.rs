@@ -32,9 +32,15 @@ impl Lags {
 }
 
 impl Towers {
+    /// One that has a backlog answers by fits and starts.
+    pub(super) fn answers(&self, tower: TowerId, now_ms: u64) -> bool {
+        self.is_linked(tower)
+            && (!self.lags.has(tower, now_ms) || self.backlogs.of(tower, now_ms) > 0)
+    }
+
     fn is_stalled(&self, group: GroupId, directory: &Directory, now_ms: u64) -> bool {
-        let answers = |tower| self.is_linked(tower) && !self.lags.has(tower, now_ms);
-        directory.group(group).filter(|it| answers(it.id)).count() < directory.claim_quorum(group)
+        let answering = directory.group(group).filter(|it| self.answers(it.id, now_ms));
+        answering.count() < directory.claim_quorum(group)
     }
 
     /// Whether `group` is the channel's first, and only its second would take a claim now. From the

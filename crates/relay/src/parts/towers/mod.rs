@@ -1,6 +1,7 @@
 //! The links to towers, and the phones' requests that are under way on them.
 
 mod allowances;
+mod backlogs;
 mod grants;
 mod lags;
 mod outgoing;
@@ -16,16 +17,17 @@ use tallyfern_wire::{ConnectionId, GroupId, Height, Preimage, Tag, TowerId, diar
 
 use self::allowances::Allowances;
 pub(crate) use self::allowances::{Cargo, PaidFrom};
+use self::backlogs::Backlogs;
 pub(crate) use self::grants::GrantRound;
 use self::grants::Grants;
 use self::lags::Lags;
 pub(crate) use self::outgoing::Haste;
 use self::outgoing::Outgoing;
 use self::samples::{Sample, Samples};
-use crate::effects::Effects;
+use crate::effects::{Effects, Timer};
 use crate::parts::silence::{Lateness, Silence};
 use crate::store::{LoadError, stored};
-use crate::timing::TOWER_DOWN_MS;
+use crate::timing::{SILENT_MS, TOWER_DOWN_MS, TOWER_REQUEST_MS};
 
 /// With the lifetime, this bounds what one phone can push at the towers' links unanswered.
 pub(crate) const MAX_REQUESTS: usize = 8;
@@ -36,6 +38,7 @@ pub(crate) struct Towers {
     /// They outlive the phone's session, so that a phone that has revealed may sleep at once.
     requests: BTreeMap<(ConnectionId, u32), TowerRequest>,
     allowances: Allowances,
+    backlogs: Backlogs,
     grants: Grants,
     lags: Lags,
     samples: Samples,
@@ -68,6 +71,7 @@ struct TowerRequest {
     good: usize,
     /// The phone has been told to turn to its second group.
     is_turned: bool,
+    is_late: bool,
 }
 
 stored!(Towers: grants, samples);
@@ -79,6 +83,7 @@ impl Towers {
             links,
             requests: BTreeMap::new(),
             allowances: Allowances::default(),
+            backlogs: Backlogs::default(),
             grants: Grants::load(state)?,
             lags: Lags::default(),
             samples: Samples::load(state)?,
@@ -226,9 +231,12 @@ impl Towers {
         now_ms: u64,
     ) -> usize {
         let own = self.requests.range((connection, 0)..=(connection, u32::MAX));
-        if own.count() >= MAX_REQUESTS || self.requests.contains_key(&key) {
+        let (is_full, late) = (own.clone().count() >= MAX_REQUESTS, own.filter(|it| it.1.is_late));
+        let oldest_late = late.map(|(&key, _)| key).next().filter(|_| is_full);
+        if self.requests.contains_key(&key) || is_full && oldest_late.is_none() {
             return 0;
         }
+        oldest_late.and_then(|it| self.requests.remove(&it));
         let mut awaited = Vec::new();
         for (place, tower) in directory.group(group).enumerate() {
             awaited.push(self.is_linked(tower.id));
@@ -242,9 +250,10 @@ impl Towers {
         if reached > 0 {
             let shares = vec![None; awaited.len()];
             let sample = Sample { tag, uploader, penalties: u64::MAX };
+            let (good, is_turned, is_late) = Default::default();
             self.requests.insert(
                 key,
-                TowerRequest { sample, group, reveal, awaited, shares, good: 0, is_turned: false },
+                TowerRequest { sample, group, reveal, awaited, shares, good, is_turned, is_late },
             );
         }
         reached
@@ -253,13 +262,26 @@ impl Towers {
     /// The group of one of the phone's requests, and whether that has a reveal. Those go first.
     pub fn awaited_by(&self, connection: ConnectionId) -> Option<(GroupId, bool)> {
         let own = self.requests.range((connection, 0)..=(connection, u32::MAX));
+        let own = own.filter(|it| !it.1.is_late);
         own.map(|(_, it)| (it.group, it.reveal.is_some())).max_by_key(|&(_, has_reveal)| has_reveal)
     }
 
-    /// The request's time is up.
-    pub fn give_up(&mut self, key: (ConnectionId, u32), directory: &Directory, now_ms: u64) {
-        let Some(request) = self.requests.remove(&key) else { return };
-        for (tower, is_awaited) in directory.group(request.group).zip(request.awaited) {
+    /// The request's time is up. It is kept a while longer, or towers that have fallen behind would
+    /// do all their work in vain.
+    pub fn on_request_due(
+        &mut self,
+        key @ (connection, number): (ConnectionId, u32),
+        directory: &Directory,
+        now_ms: u64,
+        effects: &mut Effects,
+    ) {
+        let Some(request) = self.requests.get_mut(&key) else { return };
+        if std::mem::replace(&mut request.is_late, true) {
+            return drop(self.requests.remove(&key));
+        }
+        effects
+            .is_due(now_ms + SILENT_MS - TOWER_REQUEST_MS, Timer::TowerRequest(connection, number));
+        for (tower, is_awaited) in directory.group(request.group).zip(request.awaited.clone()) {
             if is_awaited && let TowerLink::Up { lateness, .. } = self.link_mut(tower.id) {
                 lateness.miss_answer(now_ms);
             }
@@ -296,9 +318,9 @@ impl Towers {
             self.samples.note(group, request.sample);
         }
         let is_over = has_quorum || !request.awaited.contains(&true);
-        let is_open_claim = !is_over && request.reveal.is_some();
+        let (is_open_claim, is_late) = (!is_over && request.reveal.is_some(), request.is_late);
         // An answer that follows the quorum's cannot be timed, and has the benefit of the doubt.
-        for member in directory.group(group).filter(|it| is_over || it.id == tower) {
+        for member in directory.group(group).filter(|it| !is_late && (is_over || it.id == tower)) {
             if let TowerLink::Up { lateness, .. } = self.link_mut(member.id) {
                 lateness.end();
             }

@@ -215,8 +215,11 @@ impl WritePagesHandler<'_> {
         // What goes directly may have to dial first, and has a copy for each tower.
         let (round_trips, copies) = if through.is_some() { (2, 1) } else { (4, 3) };
         let (is_notice, ahead) = (ahead.is_none(), ahead.unwrap_or(0));
-        let patience_ms =
-            self.speed().patience_ms(round_trips).min(round_trips * MAX_ROUND_TRIP_MS);
+        let patience_ms = match through {
+            Some(_) => self.speed().relayed_patience_ms(),
+            None => self.speed().patience_ms(round_trips),
+        };
+        let patience_ms = patience_ms.min(round_trips * MAX_ROUND_TRIP_MS);
         let until_ms =
             self.context.now_ms() + patience_ms + self.speed().upload_ms(copies * ahead as u64);
         self.effects.is_due(self.context, until_ms);

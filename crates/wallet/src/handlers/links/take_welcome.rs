@@ -7,6 +7,7 @@ use tallyfern_wire::{RevocationSecret, StateNumber};
 use crate::borrows::TakeWelcomeHandler;
 use crate::parts::link::presigning::Cue;
 use crate::records::home::{Custody, Home};
+use crate::timing::SERVICE_MS;
 
 impl TakeWelcomeHandler<'_> {
     pub fn on_welcome(&mut self, status: ChannelStatus) {
@@ -53,7 +54,9 @@ impl TakeWelcomeHandler<'_> {
                 self.suspect_close().suspect_close()
             }
         }
-        self.towers.give_up_first_question(self.context);
+        let now_ms = self.context.now_ms();
+        let late_ms = now_ms + self.link.towers_patience_ms(now_ms).max(SERVICE_MS);
+        self.towers.give_up_first_question(late_ms, self.context);
     }
 
     /// Only a copy with the same mark, as from an image of the whole disk, can have given it.

@@ -95,6 +95,10 @@ impl Connection {
         self.session.is_idle() && now_ms >= self.active_ms + QUIET_MS
     }
 
+    pub fn is_busy(&self, now_ms: u64) -> bool {
+        now_ms < self.busy_until_ms
+    }
+
     pub fn dead_at_ms(&self) -> Option<u64> {
         self.dead_at_ms
     }

@@ -21,7 +21,7 @@ use crate::parts::link::notice::Notice;
 use crate::parts::link::round_trip::RoundTrip;
 use crate::parts::link::session::Session;
 use crate::records::home::Home;
-use crate::timing::{EAGER_MS, GUESS_MS, SERVICE_MS, STEADY_MS};
+use crate::timing::{EAGER_MS, GUESS_MS, OWED_PATIENCE_MS, SERVICE_MS, STEADY_MS};
 
 /// A failover takes about a second, so the first retries do not slow down.
 const QUICK_RETRIES: u32 = 10;
@@ -47,6 +47,8 @@ pub(crate) struct RelayLink {
     seemed_narrow: bool,
     /// The relay's last word was that the phone must wait for its greeting.
     is_in_line: bool,
+    /// When its greeting came, if it had to wait for that.
+    in_line_ms: Option<u64>,
     /// Until then it pauses after any loss, or a relay could keep it dialling.
     hurries_from_ms: u64,
     effort: Effort,
@@ -146,6 +148,14 @@ impl RelayLink {
         self.first_patience_ms(round_trips, usual) << self.silences.min(MAX_DOUBLINGS)
     }
 
+    /// The least that towers get to answer through the relay. If that is busy, so may they be, and
+    /// asking again would add to their work.
+    pub fn towers_patience_ms(&self, now_ms: u64) -> u64 {
+        let is_busy = self.connection().is_some_and(|it| it.is_busy(now_ms))
+            || self.in_line_ms.is_some_and(|ms| now_ms < ms + SERVICE_MS);
+        if is_busy { OWED_PATIENCE_MS } else { 0 }
+    }
+
     fn first_patience_ms(&self, round_trips: u64, usual: RoundTrip) -> u64 {
         // The phone may have left the fast link that it remembers.
         let usual_ms = usual.ms().max(GUESS_MS);
@@ -219,7 +229,7 @@ impl RelayLink {
     pub fn on_frame(&mut self, bytes: &[u8], now_ms: u64, usual: RoundTrip) {
         if let Some((link, took_ms)) = self.answered_dial(now_ms) {
             let since_ms = now_ms.saturating_sub(took_ms);
-            self.is_in_line = false;
+            self.in_line_ms = std::mem::take(&mut self.is_in_line).then_some(now_ms);
             self.state = State::Up(Box::new(Connection::new(link, since_ms, now_ms, usual)));
         }
         let connection = self.connection_mut().expect("frames come only on a dialled link");

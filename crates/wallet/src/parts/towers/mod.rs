@@ -60,12 +60,16 @@ impl Towers {
         self.height.forget();
     }
 
-    /// The relay's welcome waits a moment for the towers, so without a quorum one is not coming.
-    pub fn give_up_first_question(&mut self, context: &Context) {
-        let waits = self.requests.waits().into_iter();
-        waits
-            .filter(|it| it.1 == Wait::UntilWelcome)
-            .for_each(|(number, _)| self.give_up(number, context));
+    /// The relay's welcome waits a moment for the towers, so without a quorum one is unlikely to come.
+    /// But where the next way is to dial them all, a late one has until `late_ms`.
+    pub fn give_up_first_question(&mut self, late_ms: u64, context: &Context) {
+        for (number, _) in self.requests.waits().into_iter().filter(|it| it.1 == Wait::UntilWelcome)
+        {
+            match self.requests.sent(number).is_some_and(|it| it.route.next().is_direct()) {
+                true => self.requests.wait_until(number, late_ms),
+                false => self.give_up(number, context),
+            }
+        }
     }
 
     /// The directory has opened or retired a group.

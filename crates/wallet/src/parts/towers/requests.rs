@@ -159,6 +159,10 @@ impl Requests {
         self.open.iter().map(|(&number, request)| (number, request.wait)).collect()
     }
 
+    pub fn wait_until(&mut self, number: u32, at_ms: u64) {
+        self.open.entry(number).and_modify(|it| it.wait = Wait::Until(at_ms));
+    }
+
     pub fn is_awaited(&self, number: u32) -> bool {
         self.open.get(&number).is_some_and(|it| it.is_awaited())
     }

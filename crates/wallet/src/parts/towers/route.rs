@@ -95,6 +95,11 @@ impl Routing {
         Some(Route(route.0 + 1)).filter(|twin| twin.0 % 2 == 1 && self.allows(*twin))
     }
 
+    pub fn turn_to_twin(&mut self) {
+        let twin = self.twin_of(self.route).filter(|it| !it.is_direct());
+        self.route = twin.unwrap_or(self.route);
+    }
+
     /// The route for a hello's question. `first` passes over the groups that are known to be silent.
     pub fn start_session(&mut self, first: Route) -> Route {
         let first = if self.allows(first) { first } else { Route::default() };
@@ -136,7 +141,10 @@ impl Routing {
     }
 
     pub fn on_quorum(&mut self, route: Route, is_upload: bool) {
-        if self.is_steered_by(is_upload) {
+        // An earlier way has answered meanwhile. Two towers give a height, and may not take a claim.
+        let is_overtaken =
+            !is_upload && self.failures == 0 && route.is_direct() && !self.route.is_direct();
+        if self.is_steered_by(is_upload) && !is_overtaken {
             (self.failures, self.failed_ms) = (0, None);
             if self.allows(route) {
                 self.route = route;

@@ -7,13 +7,13 @@ use tallyfern_wire::diary::DiaryName;
 use tallyfern_wire::envelope::{Finding, GatedReveal, MAX_ENVELOPE_BYTES};
 use tallyfern_wire::phone::{Question, ToPhone, Upload};
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
-use tallyfern_wire::{ConnectionId, GroupId, TowerId};
+use tallyfern_wire::{ConnectionId, GroupId, TowerId, codec};
 
 use crate::borrows::CarryToTowersHandler;
 use crate::effects::Timer;
 use crate::parts::channels::Party;
 use crate::parts::towers::{Answered, Cargo, Haste, PaidFrom};
-use crate::timing::{TOWER_LAG_MS, TOWER_REQUEST_MS};
+use crate::timing::{GREETING_WAIT_MS, TOWER_LAG_MS, TOWER_REQUEST_MS};
 
 /// What a tower may store for an envelope beyond its body.
 pub(super) const SHELVING_BYTES: u64 = 256;
@@ -26,9 +26,10 @@ impl CarryToTowersHandler<'_> {
         let mut choices = [(request, group)].into_iter().chain(reserve);
         // A claim goes to the group that has given the height.
         let is_for_claim = choices.clone().any(|(_, group)| !self.is_down(group, true));
-        let Some((request, group)) =
-            choices.find(|&it| !self.turn_down(connection, it, is_for_claim))
-        else {
+        let Some((request, group)) = choices.find(|&it| {
+            !(self.turn_down(connection, it, is_for_claim)
+                || Some(it) != reserve && reserve.is_some() && self.pass_over(connection, it))
+        }) else {
             return false;
         };
         self.forward(
@@ -72,6 +73,47 @@ impl CarryToTowersHandler<'_> {
             self.sessions[&connection].tell(&ToPhone::Unreached(request));
         }
         is_down
+    }
+
+    /// Tells the phone if its second group has far less to do. A claim is not turned away for that,
+    /// which would cost it a round trip.
+    fn pass_over(&mut self, connection: ConnectionId, (request, group): (u32, GroupId)) -> bool {
+        let (directory, now_ms) = (&self.settings.directory, self.context.now_ms);
+        let tag = self.sessions[&connection].tag();
+        let is_busy =
+            tag.is_some_and(|it| self.towers.is_second_freer((it, group), directory, now_ms));
+        if is_busy {
+            self.sessions[&connection].tell(&ToPhone::Unreached(request));
+        }
+        is_busy
+    }
+
+    /// A welcome with no height would make its phone ask again, so it waits for towers that have said
+    /// that they have a backlog. Tells whether it does.
+    pub fn put_welcome_off(&mut self, connection: ConnectionId) -> bool {
+        let (directory, now_ms) = (&self.settings.directory, self.context.now_ms);
+        let asked = self.towers.awaited_by(connection);
+        let waits = asked.and_then(|it| self.towers.backlog_ms(it.0, directory, now_ms)) > Some(0);
+        if waits {
+            self.effects.is_due(now_ms + GREETING_WAIT_MS, Timer::Session(connection));
+            if let Some(notice) = self.sessions[&connection].presence_mut().ask_for_patience(now_ms)
+            {
+                self.effects.send_at_once(connection, codec::encode(&notice));
+            }
+        }
+        waits
+    }
+
+    /// Ahead of the phone's next claim, which would otherwise be turned away, and lose a round trip.
+    pub fn warn_of_stalled_group(&mut self, connection: ConnectionId) {
+        let (directory, now_ms) = (&self.settings.directory, self.context.now_ms);
+        let session = &mut self.sessions[&connection];
+        if let Some((tag, group)) = session.tag().zip(session.presence().tower_group())
+            && self.towers.is_second_quicker((tag, group), directory, now_ms)
+        {
+            session.presence_mut().set_tower_group(None);
+            session.pass_on(&ToPhone::Stalled(group));
+        }
     }
 
     pub fn turn_stalled_claims_away(&mut self) {
@@ -149,6 +191,7 @@ impl CarryToTowersHandler<'_> {
         let Some(Party::Phone { ticket, .. }) = record.map(|record| record.party) else {
             return false;
         };
+        self.sessions[&connection].presence_mut().set_tower_group(Some(group));
         let (id, directory) =
             (RequestId { session: connection.0, number }, &self.settings.directory);
         let reached = self.towers.ask(

@@ -2,6 +2,7 @@
 
 mod sending;
 
+use tallyfern_wire::GroupId;
 use tallyfern_wire::phone::Question;
 
 use crate::borrows::ConsultTowersHandler;
@@ -19,6 +20,14 @@ impl ConsultTowersHandler<'_> {
         towers.requests.start_session();
         let route = towers.routing.start_session(first);
         Some(self.new_question(route, Wait::UntilWelcome))
+    }
+
+    /// A relay can choose between a pair's two groups anyway, and cannot turn the phone back (R19).
+    pub fn on_group_stalled(&mut self, group: GroupId) {
+        let route = self.towers.routing.route();
+        if self.channels.home.is_some() && route.group(&self.heights().group_order()) == group {
+            self.towers.routing.turn_to_twin();
+        }
     }
 
     pub fn consult_towers(&mut self) {

@@ -161,7 +161,10 @@ impl ConsultTowersHandler<'_> {
             }
             _ => u64::MAX,
         };
-        let patience_ms = self.speed().patience_ms(round_trips).min(longest_ms);
+        let patience_ms = match route.is_direct() {
+            true => self.speed().patience_ms(round_trips).min(longest_ms),
+            false => self.speed().relayed_patience_ms().min(longest_ms),
+        };
         let mut wait_ms = patience_ms + self.speed().upload_ms(copies * bytes);
         if !route.is_direct() {
             // The relay chooses how large a batch is, and how narrow the link seems.
