@@ -262,9 +262,14 @@ impl Switchboard {
 
     /// Closes every connection and ends every link. Listeners stay.
     pub fn close_all(&self) {
+        self.close_all_but(&[]);
+    }
+
+    pub fn close_all_but(&self, kept: &[ConnectionId]) {
         let mut table = self.table();
         table.links.clear();
-        let open = std::mem::take(&mut table.open);
+        let mut open = std::mem::take(&mut table.open);
+        table.open.extend(kept.iter().filter_map(|it| open.remove_entry(it)));
         drop(table);
         open.values().for_each(|outbox| outbox.end(Ending::Close));
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::names::Route;
 
 /// While a hung leader keeps a dial waiting, a follower that turned it away may be elected.
-const ASK_AGAIN_PAUSE: Duration = Duration::from_millis(250);
+const ASK_AGAIN_PAUSE: Duration = Duration::from_millis(100);
 /// An election is over by then. After it the leader is more likely busy than hung.
 const ELECTION: Duration = Duration::from_millis(1250);
 /// Each of a phone's pauses is this many times as long as the last.

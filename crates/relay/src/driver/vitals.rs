@@ -3,7 +3,7 @@
 use std::time::Duration;
 use std::{io, thread};
 
-use tallyfern_chain::{ChainAddresses, ChainClient};
+use tallyfern_chain::{ChainAddresses, ChainClient, Cursor};
 use tallyfern_net::{Ferry, Leader, Switchboard};
 use tallyfern_replica::{Liaison, Vitals};
 use tokio::runtime::Builder;
@@ -47,6 +47,12 @@ pub(super) struct Leading {
     pub page_bytes: usize,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct SeenTip {
+    pub tip: Cursor,
+    pub asked_at: Instant,
+}
+
 #[derive(Default)]
 struct ChainTimes {
     last: Duration,
@@ -61,11 +67,11 @@ pub(super) async fn keep_reporting(
     ferry: Ferry,
     mut cpu: CpuMeter,
     (leading, is_outdated): (watch::Receiver<Option<Leading>>, watch::Receiver<bool>),
-    chain_address: ChainAddresses,
+    (chain_address, tips): (ChainAddresses, watch::Sender<Option<SeenTip>>),
     is_cut_off: watch::Sender<bool>,
 ) {
     let (timer, chain) = watch::channel(ChainTimes::default());
-    if let Err(error) = on_own_thread(time_chain(chain_address, timer)) {
+    if let Err(error) = on_own_thread(time_chain(chain_address, timer, tips)) {
         tracing::error!(%error, "cannot time the chain, so a slow link to it will not move the lead");
     }
     let (mut congested_until, mut jams) = (Instant::now(), Jams::default());
@@ -132,14 +138,18 @@ impl ChainTimes {
 }
 
 /// While an answer is late it asks on new links too, so that one dead link does not count.
-async fn time_chain(address: ChainAddresses, times: watch::Sender<ChainTimes>) {
+async fn time_chain(
+    address: ChainAddresses,
+    times: watch::Sender<ChainTimes>,
+    tips: watch::Sender<Option<SeenTip>>,
+) {
     let (mut kept, mut steady_reads) = (None, 0);
     while !times.is_closed() {
         times.send_modify(|it| it.awaited_since = Some(Instant::now()));
         let mut tries = interval(READ_EVERY.max(times.borrow().last * 3 / 2));
         tries.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut reads = JoinSet::new();
-        let (chain, last) = loop {
+        let (chain, seen, last) = loop {
             tokio::select! {
                 biased;
                 Some(read) = reads.join_next() => if let Ok(Some(answered)) = read {
@@ -152,6 +162,7 @@ async fn time_chain(address: ChainAddresses, times: watch::Sender<ChainTimes>) {
         };
         drop(reads);
         kept = Some(chain);
+        tips.send_replace(Some(seen));
         let is_alike = last.abs_diff(times.borrow().last) <= last / 10;
         steady_reads = if is_alike { STEADY_READS.min(steady_reads + 1) } else { 0 };
         let usual = times.borrow().usual.filter(|_| steady_reads < STEADY_READS);
@@ -161,8 +172,8 @@ async fn time_chain(address: ChainAddresses, times: watch::Sender<ChainTimes>) {
     }
 }
 
-async fn time_read(chain: ChainClient) -> Option<(ChainClient, Duration)> {
-    let asked = Instant::now();
-    timeout(READ_TIMEOUT, chain.tip()).await.ok()?.ok()?;
-    Some((chain, asked.elapsed()))
+async fn time_read(chain: ChainClient) -> Option<(ChainClient, SeenTip, Duration)> {
+    let asked_at = Instant::now();
+    let tip = timeout(READ_TIMEOUT, chain.tip()).await.ok()?.ok()?;
+    Some((chain, SeenTip { tip, asked_at }, asked_at.elapsed()))
 }

@@ -104,7 +104,18 @@ impl Machine {
             return false;
         };
         self.node.raft.leader_id = raft::INVALID_ID;
-        ticks >= TURN_TICKS * (0..self.index).filter(|&index| index != leader).count()
+        self.watch.is_needed()
+            || ticks >= TURN_TICKS * (0..self.index).filter(|&index| index != leader).count()
+    }
+
+    /// If the other of two survivors stands with a shorter log, this one need not wait for its turn.
+    pub(super) fn note_shorter_log(&mut self, message: &Message) {
+        if message.msg_type == MessageType::MsgRequestPreVote
+            && self.peers.len() == 3
+            && !self.node.raft.raft_log.is_up_to_date(message.index, message.log_term)
+        {
+            self.watch.on_needed();
+        }
     }
 
     /// Far apart, two replicas can both ask for pre-votes before either hears the other, and would
@@ -120,6 +131,11 @@ impl Machine {
         {
             raft.become_follower(raft.term, raft::INVALID_ID);
         }
+    }
+
+    /// The term for which it asks for votes.
+    pub(crate) fn candidacy(&self) -> Option<u64> {
+        (self.node.raft.state == StateRole::Candidate).then_some(self.node.raft.term)
     }
 
     /// There is a link to `peer`. A frame tells the same, but two followers exchange none.

@@ -19,6 +19,8 @@ pub(super) struct Watch {
     silent_ticks: usize,
     /// Since that leader was given up.
     leaderless_ticks: Option<usize>,
+    /// Since that leader was last heard, a replica that cannot win has stood.
+    is_needed: bool,
     /// One that has been given up, and its silence so far. It may yet turn out to be alive.
     suspect: Option<(usize, usize)>,
     /// For each length of silence, the ticks for which it is still remembered.
@@ -47,7 +49,15 @@ impl Watch {
         if self.leader.replace((peer, term)) == Some((peer, term)) {
             self.remember(self.silent_ticks);
         }
-        (self.silent_ticks, self.leaderless_ticks) = (0, None);
+        (self.silent_ticks, self.leaderless_ticks, self.is_needed) = (0, None, false);
+    }
+
+    pub fn on_needed(&mut self) {
+        self.is_needed = true;
+    }
+
+    pub fn is_needed(&self) -> bool {
+        self.is_needed
     }
 
     /// If it is deposed and lives to tell, the election may have been false.

@@ -40,6 +40,20 @@ fn a_punctual_leader_is_replaced_within_400_ms_whichever_it_is() {
 }
 
 #[test]
+fn the_second_in_turn_does_not_wait_for_a_first_whose_log_is_shorter() {
+    for seed in 0..30 {
+        let (mut cluster, leader) = serving(seed);
+        forget_lateness(&mut cluster);
+        cluster.cut[leader][usize::from(leader == 0)] = true;
+        for _ in 0..60 {
+            cluster.propose_on_leader(false);
+            cluster.run_for(2);
+        }
+        assert!(is_replaced_within(&mut cluster, 340), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_leader_that_grows_ever_later_is_not_replaced() {
     for seed in 0..30 {
         let (mut cluster, leader) = serving(seed);
