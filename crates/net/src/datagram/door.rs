@@ -8,9 +8,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::line::Line;
-use super::routes::Arrival;
-use super::{Datagram, Urgency};
+use super::Urgency;
 use crate::Switchboard;
 
 /// Callers a second, while the network is clear.
@@ -27,16 +25,11 @@ const CUT: f64 = 0.85;
 const GROWTH: (f64, f64) = (3.0, 0.02);
 /// Callers with business may run this far ahead of the rate. Idle ones may not, so they get what is left.
 const BURST: Duration = Duration::from_millis(300);
-/// Anyone can say that it has waited long. So this share of the turns goes to callers as they come.
-const WALK_IN_SHARE: f64 = 0.125;
 /// The limit ends after this long with no jam and nobody turned away. All have asked again by then.
 /// A queue does not keep it, as callers who are fewer than the trickle have not made that queue.
 const LIFTED_AFTER: Duration = Duration::from_secs(10);
 /// It ends this long after the jam in any case. Much sooner, the backlog would jam the network again.
 const LONGEST: Duration = Duration::from_secs(120);
-
-/// How often a port looks whose turn has come.
-pub const CALL_EVERY: Duration = Duration::from_millis(20);
 
 /// What a server sees of the network. It reports that several times a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,13 +42,12 @@ pub enum Network {
 }
 
 #[derive(Default)]
-pub struct Door(Mutex<Option<Limit>>, Mutex<Line>);
+pub struct Door(Mutex<Option<Limit>>);
 
 struct Limit {
     rate: f64,
     is_clear: bool,
     free_at: Instant,
-    line_free_at: Instant,
     reported_at: Instant,
     jammed_at: Instant,
     /// For how long only the trickle has passed since then.
@@ -84,40 +76,7 @@ impl Door {
         self.limit().is_some()
     }
 
-    fn line(&self) -> MutexGuard<'_, Line> {
-        self.1.lock().expect("no holder panics")
-    }
-
-    /// Gives the hello back if it may come in now. One with business otherwise waits in line.
-    pub fn knock(&self, arrival: Box<Arrival>) -> Option<Box<Arrival>> {
-        let Datagram::Hello(hello) = arrival.datagram() else { return None };
-        let (urgency, line) = (Urgency::of(hello), &mut *self.line());
-        let share = if line.is_empty() { 1.0 } else { WALK_IN_SHARE };
-        if !line.has(&hello.id()) && self.lets_in(urgency, share, arrival.at) {
-            return Some(arrival);
-        }
-        (urgency == Urgency::Usual).then(|| line.join(arrival));
-        None
-    }
-
-    pub fn has_line(&self) -> bool {
-        !self.line().is_empty()
-    }
-
-    /// The first in line, if it has its turn. All have once the limit has ended.
-    pub fn call_next(&self, now: Instant) -> Option<Box<Arrival>> {
-        let line = &mut *self.line();
-        let Some(limit) = &mut *self.limit() else { return line.take_next(now) };
-        if now < limit.line_free_at {
-            limit.turned_away_at = now;
-            return None;
-        }
-        let turn = limit.turn(1.0 - WALK_IN_SHARE);
-        limit.line_free_at = limit.line_free_at.max(now - CALL_EVERY) + turn;
-        line.take_next(now)
-    }
-
-    fn lets_in(&self, urgency: Urgency, share: f64, now: Instant) -> bool {
+    pub fn lets_in(&self, urgency: Urgency, now: Instant) -> bool {
         let Some(limit) = &mut *self.limit() else { return true };
         let has_turn = match urgency {
             Urgency::Idle => limit.free_at <= now,
@@ -126,7 +85,8 @@ impl Door {
             Urgency::Deadline => return true,
         };
         if has_turn {
-            limit.free_at = limit.free_at.max(now) + limit.turn(share);
+            limit.free_at =
+                limit.free_at.max(now) + Duration::from_secs_f64(limit.rate_now().recip());
         } else {
             limit.turned_away_at = now;
         }
@@ -150,7 +110,6 @@ impl Limit {
             rate: LEAST_RATE,
             is_clear: false,
             free_at: now,
-            line_free_at: now,
             reported_at: now,
             jammed_at: now,
             trickled: Duration::ZERO,
@@ -161,10 +120,6 @@ impl Limit {
     fn ends_at(&self) -> Instant {
         let unneeded_at = self.jammed_at.max(self.turned_away_at) + LIFTED_AFTER;
         unneeded_at.min(self.jammed_at + LONGEST)
-    }
-
-    fn turn(&self, share: f64) -> Duration {
-        Duration::from_secs_f64((share * self.rate_now()).recip())
     }
 
     fn rate_now(&self) -> f64 {
@@ -191,8 +146,6 @@ impl Limit {
 
 #[cfg(test)]
 mod tests {
-    use super::super::routes::Source;
-    use super::super::{Hello, Id, Outlook, Tail};
     use super::*;
 
     /// How many of each kind get in, if one calls each millisecond.
@@ -203,7 +156,7 @@ mod tests {
             (ms % 250 == 0).then(|| door.report(network, *now));
             let kinds = [Urgency::Idle, Urgency::Usual, Urgency::Deadline];
             for (count, urgency) in counts.iter_mut().zip(kinds) {
-                *count += u32::from(door.lets_in(urgency, 1.0, *now));
+                *count += u32::from(door.lets_in(urgency, *now));
             }
         }
         counts
@@ -248,43 +201,17 @@ mod tests {
         }
     }
 
-    fn hello(number: u32, waited_s: u64, at: Instant) -> Box<Arrival> {
-        let outlook = Outlook { waited: Duration::from_secs(waited_s), ..Outlook::default() };
-        let (round_trip_ms, message) = (outlook.for_the_door(), &number.to_be_bytes().repeat(24));
-        let (stamp, mark, is_clean, tail) = (0, 0, false, Tail::Padding(0));
-        let hello = Hello { stamp, round_trip_ms, is_clean, mark, message, tail };
-        Arrival::new(&Datagram::Hello(hello).to_bytes(), Source::Address(([1; 4], 1).into()), at)
-    }
-
-    /// For 10 s a newcomer calls each millisecond, and says that it has waited so long. Caller 0 calls
-    /// each 5 s, and has waited 8 s. Gives those that get in, and whether they came from the line.
-    fn crowd(newcomers_waited_s: u64) -> Vec<(Id, bool)> {
-        let (door, start, mut let_in) = (Door::default(), Instant::now(), Vec::new());
-        door.report(Network::Jammed, start);
-        for ms in 1..=10_000 {
-            let now = start + Duration::from_millis(ms.into());
-            (ms % 250 == 0).then(|| door.report(Network::Clear, now));
-            let old = (ms % 5000 == 1000).then(|| hello(0, 8, now));
-            let hellos = [hello(ms, newcomers_waited_s, now)].into_iter().chain(old);
-            let_in.extend(
-                hellos.filter_map(|it| door.knock(it)).map(|it| (it.datagram().id(), false)),
-            );
-            let_in.extend(door.call_next(now).map(|it| (it.datagram().id(), true)));
-        }
-        let_in
-    }
-
+    /// A caller that is turned away asks again after 5 s, and newcomers ask all the time.
     #[test]
+    #[should_panic(expected = "newcomers have passed it for 30 s")]
     fn a_caller_that_was_turned_away_goes_before_newcomers() {
-        let place = crowd(0).iter().position(|it| it.0 == Id::default());
-        assert!(place.is_some_and(|it| it < 25), "newcomers have passed it: {place:?}");
-    }
-
-    #[test]
-    fn callers_that_lie_about_their_wait_leave_the_others_a_share_of_the_turns() {
-        let let_in = crowd(1000);
-        let walk_ins = let_in.iter().filter(|it| !it.1).count();
-        assert!((200..450).contains(&let_in.len()) && walk_ins >= let_in.len() / 10);
+        let (door, now) = (Door::default(), &mut Instant::now());
+        let_in(&door, now, 1, Network::Jammed);
+        let gets_in = (0..6).any(|_| {
+            let_in(&door, now, 5, Network::Clear);
+            door.lets_in(Urgency::Usual, *now)
+        });
+        assert!(gets_in, "newcomers have passed it for 30 s");
     }
 
     #[test]

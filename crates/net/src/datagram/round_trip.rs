@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{MAX_DATAGRAM_BYTES, Outlook, Urgency, WAITED_BITS};
+use super::{MAX_DATAGRAM_BYTES, Outlook, Urgency};
 
 /// An acknowledgement waits this long for an answer to ride with.
 pub const ACK_DELAY: Duration = Duration::from_millis(60);
@@ -53,14 +53,12 @@ impl RoundTrip {
 
     /// As a hello tells it. The listener's own samples would show a shared link only once it is jammed.
     pub fn to_hello(self) -> u16 {
-        let ms = (self.smoothed.as_millis() as u16 + WAITED_BITS / 2) & !WAITED_BITS;
-        ms | if self.is_shared { SHARED_BIT } else { 0 }
+        self.smoothed.as_millis() as u16 | if self.is_shared { SHARED_BIT } else { 0 }
     }
 
     pub fn from_hello(field: u16) -> Self {
-        let guess = Self::guess(Duration::from_millis(
-            (field & !(SHARED_BIT | Urgency::BITS | WAITED_BITS)).into(),
-        ));
+        let guess =
+            Self::guess(Duration::from_millis((field & !SHARED_BIT & !Urgency::BITS).into()));
         Self { is_shared: field & SHARED_BIT != 0, ..guess }
     }
 

@@ -66,9 +66,7 @@ impl Wallet {
         let is_sparing = self.parts.link.effort().is_sparing(self.parts.context.now_ms());
         let (urgency, experience) =
             (self.parts.link.effort().urgency(), self.parts.link_history.experience());
-        let waited_ms = self.parts.link.effort().waited_ms(self.parts.context.now_ms());
-        let waited = Duration::from_millis(waited_ms);
-        Outlook { round_trip, is_shared, is_sparing, urgency, experience, waited }
+        Outlook { round_trip, is_shared, is_sparing, urgency, experience }
     }
 
     /// What the transport has seen of `link`, for the next [`Self::outlook`].

@@ -24,8 +24,6 @@ pub(crate) struct Effort {
     was_quiet: bool,
     /// Set while the relay owes an answer, and after a late one until the connection is steady.
     eager_until_ms: Option<u64>,
-    /// The first dial that the relay has yet to answer.
-    unanswered_ms: Option<u64>,
 }
 
 impl Effort {
@@ -35,16 +33,11 @@ impl Effort {
 
     pub fn on_dial(&mut self, now_ms: u64) {
         self.eager_until_ms.get_or_insert(now_ms + EAGER_MS);
-        self.unanswered_ms.get_or_insert(now_ms);
-    }
-
-    pub fn waited_ms(&self, now_ms: u64) -> u64 {
-        self.unanswered_ms.map_or(0, |ms| now_ms.saturating_sub(ms))
     }
 
     /// A relay that has been long silent may go again, and all its phones would then dial together.
     pub fn on_answer(&mut self, now_ms: u64, is_steady: bool) {
-        (self.was_quiet, self.unanswered_ms) = (false, None);
+        self.was_quiet = false;
         self.eager_until_ms.take_if(|ms| is_steady || now_ms < *ms);
     }
 
