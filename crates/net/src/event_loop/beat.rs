@@ -9,8 +9,8 @@ use super::doze_until;
 const SPARE: u32 = 4;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// For each second that its thread runs, how long it waits for a core when a beat begins to grow,
-/// and when that is longest.
-const WAITS: (f32, f32) = (0.1, 0.6);
+/// and when that is longest. It waits half as long as it runs on a machine that is a quarter idle.
+const WAITS: (f32, f32) = (0.7, 1.5);
 const MOST_STRETCH: f32 = 2.0;
 /// How far one look moves the beat, up and down. A longer beat frees the cores that would shorten it.
 const STEPS: (f32, f32) = (0.6, 0.15);
@@ -114,7 +114,7 @@ mod tests {
             }
             (beat.stretch * 10.0).round() / 10.0
         };
-        assert_eq!(stretch_after(10, 9), 1.0);
+        assert_eq!(stretch_after(10, 60), 1.0);
         assert_eq!([stretch_after(2, 500), stretch_after(50, 500)], [1.8, MOST_STRETCH]);
         assert_eq!([stretch_after(2, 0), stretch_after(30, 0)], [1.7, 1.0]);
     }
