@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds target/servers/tallyfern: optimized as a whole, and by a profile of a short storm on this machine.
+# Builds target/servers/tallyfern: optimized by a profile of a short storm on this machine.
 # It needs an llvm-profdata as new as rustc's LLVM: rustup's component llvm-tools, or one on the PATH.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -13,27 +13,25 @@ if ! profdata=$(command -v "$(rustc --print sysroot)/lib/rustlib/$host/bin/llvm-
 fi
 
 out=$PWD/target/servers
-built=$out/$host/servers/tallyfern
+built=$out/$host/release/tallyfern
 training=$out/training
 rm -rf "$training"
 mkdir -p "$training"
 
 step() { printf '[%d:%02d] %s\n' $((SECONDS / 60)) $((SECONDS % 60)) "$1"; }
 
-# The first argument is the kind of link-time optimization, and the others are flags for every crate.
+# Not with fat LTO: the second build had then not ended after 17 minutes on 32 cores (journal 9363).
 build() {
-    local lto=$1 IFS=$'\x1f'
-    shift
-    # Functions' names depend on the profile, so both builds use the same one.
+    local IFS=$'\x1f'
     # With a target named, build scripts get none of the flags.
-    CARGO_ENCODED_RUSTFLAGS="$*" TALLYFERN_BUILT_FOR_SERVERS=1 cargo rustc --locked --profile servers \
-        -p tallyfern --bin tallyfern --target "$host" --target-dir "$out" -- "-Clto=$lto"
+    CARGO_ENCODED_RUSTFLAGS="$*" TALLYFERN_BUILT_FOR_SERVERS=1 \
+        cargo build --locked --release -p tallyfern --target "$host" --target-dir "$out"
 }
 
 step "1 of 3: building a program that counts what it does"
 # The run kills its servers, so their counters must be in the file all along, which rules out
 # profiling values. Bitcoin's consensus library links only if its unused code is dropped.
-build thin -Cprofile-generate -Cllvm-args=-runtime-counter-relocation -Cllvm-args=-disable-vp \
+build -Cprofile-generate -Cllvm-args=-runtime-counter-relocation -Cllvm-args=-disable-vp \
     -Clink-arg=-Wl,--gc-sections
 
 step "2 of 3: playing a storm, whose files are in $training"
@@ -43,8 +41,8 @@ export LLVM_PROFILE_FILE=$training/%p%c.profraw
 timeout --verbose 15m "$built" run "$training/script.jsonl" --out "$training/run"
 "$profdata" merge -o "$training/merged.profdata" "$training"/*.profraw
 
-step "3 of 3: building the program by those counts; its last part is silent for several minutes"
-build fat "-Cprofile-use=$training/merged.profdata" -Cllvm-args=-disable-vp
+step "3 of 3: building the program by those counts"
+build "-Cprofile-use=$training/merged.profdata" -Cllvm-args=-disable-vp
 cp "$built" "$out/tallyfern"
 rm -rf "$training"
 step "built $out/tallyfern"
