@@ -48,8 +48,8 @@ pub fn run(options: &Options) -> anyhow::Result<ExitCode> {
             let mut deployment = open()?;
             if !IS_BUILT_FOR_SERVERS && !deployment.is_rehearsal() {
                 warn(
-                    "The hosts get a copy of this program, which was not built for servers. The sizing \
-                     guide counts on the one that tools/build-for-servers.sh builds, which takes less CPU.",
+                    "The hosts get a copy of this program, which was not built for servers. The one \
+                     that tools/build-for-servers.sh builds takes less CPU.",
                 );
             }
             for setting in deployment.record_settings()? {
