@@ -1,5 +1,7 @@
 # A beat that follows the load
 
+**Partly overturned** by [9362](9362-a-beat-that-stays-short.md): the beat grows much later.
+
 Most of a relay's cost comes with each turn: a wake-up in cold caches, a round of Raft with its fsyncs, and a packet to each peer and tower that has news.
 
 ## What the beat trades

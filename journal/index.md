@@ -1108,7 +1108,11 @@ by their words, so one that has several subjects stands under only one of them.
 - [8222](8222-what-the-set-up-waits-for.md) What the full-size set-up waits for
 - [9001](9001-mimalloc-and-the-servers-build.md) mimalloc, and the servers' build
 - [9003](9003-the-first-gains-beside-0-8-0.md) The first gains, timed beside 0.8.0
-- [9103](9103-a-beat-that-follows-the-load.md) A beat that follows the load
+- [9103](9103-a-beat-that-follows-the-load.md) A beat that follows the load (**partly overturned** by [9362](9362-a-beat-that-stays-short.md))
+- [9360](9360-large-values-in-pieces.md) Large values in pieces
+- [9361](9361-a-busy-leader-shares-its-work.md) A busy leader shares its work
+- [9362](9362-a-beat-that-stays-short.md) A beat that stays short
+- [9363](9363-no-fat-lto-with-a-profile.md) No fat LTO with a profile
 - [9460](9460-where-the-time-goes-at-full-size.md) Where the time goes at full size
 
 ## Operating
