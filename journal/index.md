@@ -454,6 +454,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9130](9130-a-wait-after-saved.md) A wait after *saved*, and a warning beside "All is well"
 - [9164](9164-towers-that-start-near-the-tip.md) Towers that start near the tip
 - [9382](9382-a-towers-flat-profile.md) What is left of a tower's cost
+- [9401](9401-towers-say-their-backlog.md) Towers say their backlog
 
 ## Restores and diaries
 
@@ -1064,6 +1065,8 @@ by their words, so one that has several subjects stands under only one of them.
 - [9133](9133-a-line-at-the-port.md) A line at the port did not drain a jam
 - [9341](9341-a-clean-link-needs-no-copies.md) A clean link needs no copies
 - [9380](9380-packets-are-not-the-cost.md) Packets are not what the mesh costs
+- [9400](9400-a-takeover-that-starts-sooner.md) A takeover that starts sooner
+- [9402](9402-a-line-by-waiting-time.md) A line by waiting time did not show a gain
 
 ## Speed and load
 
