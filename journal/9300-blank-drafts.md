@@ -38,6 +38,9 @@ A weight lets a cheat fill the budget for a month with a thirtieth of the money.
 **Unsigned drafts do not count,** or hellos alone would fill the budget. So more drafts can be out than could all be signed blank. The first version closed a channel at once when its lock did not fit.
 A payroll that a full trunk refuses would have closed honest channels that way. Honest locks are cancelled in a round trip, so the relay now waits 10 s first.
 
+**A phone waited for a published blank lock to time out,** as for any lock that it cannot open. A run with lost phones found that: the wallet was paid in its next channel, and still counted as closing for a day.
+It now follows such a lock for one penalty window, in which towers would take it if a backup had lied.
+
 **A refusal makes no relay wary,** as any stranger's letter can cause one. It does cost a busy till a cycle, so it pauses that session's blank drafts, for twice as long each time.
 
 ## Figures

@@ -24,6 +24,17 @@ fn round_trips_until(world: &mut World, received: usize) -> u64 {
     (world.now_ms() + RTT_MS / 2 - down.times(is_welcome)[0]) / RTT_MS
 }
 
+fn spoil_first_release(world: &mut World) {
+    let mut is_first = true;
+    world.rewrite(UP, move |all: &mut Vec<ToRelay>| {
+        for message in all {
+            if let ToRelay::Release(release) = message {
+                release.token.0[0] ^= u8::from(std::mem::take(&mut is_first));
+            }
+        }
+    });
+}
+
 /// The relay's counts: short, long and missed.
 fn ways(world: &mut World) -> [u64; 3] {
     world.run_for(3000);
@@ -85,20 +96,33 @@ fn a_wake_whose_signatures_were_lost_repeats_them_and_is_backed() {
 fn a_lock_that_is_refused_costs_the_other_payments_the_round_trip_that_they_saved() {
     for queued in [0, 3] {
         let mut world = with_letters(&[DAY, DAY], queued);
-        let mut is_first = true;
-        world.rewrite(UP, move |all: &mut Vec<ToRelay>| {
-            for message in all {
-                if let ToRelay::Release(release) = message {
-                    release.token.0[0] ^= u8::from(std::mem::take(&mut is_first));
-                }
-            }
-        });
+        spoil_first_release(&mut world);
         world.distrust(Party::Phone(PAYEE));
         assert_eq!(round_trips_until(&mut world, 1), 4, "{queued} queued");
         assert_eq!(ways(&mut world), [0, 1, 1]);
         world.sleep(PAYEE);
         assert_eq!(round_trips_until(&mut world, 2), 3, "{queued} queued");
         finish_with_no_close(&mut world);
+    }
+}
+
+#[test]
+fn a_close_over_a_blank_lock_ends_for_the_phone_long_before_the_lock_times_out() {
+    for is_restored in [true, false] {
+        let mut world = with_letters(&[DAY], 0);
+        spoil_first_release(&mut world);
+        world.wake(PAYEE);
+        lose(&mut world, DOWN, |it| matches!(it, ToPhone::Step(step) if step.commitment.is_some()));
+        world.sleep(PAYEE);
+        assert!(world.hosted_channel(PAYEE).publishable().is_blank);
+        match is_restored {
+            true => world.restore_from_seed(PAYEE),
+            false => crate::common::publish_hosted(&mut world, PAYEE),
+        }
+        world.wake(PAYEE);
+        world.run_to_height(world.height() + 2 * u32::from(world.env.shape.penalty_window));
+        assert_eq!((shown!(world, PAYEE, Received), shown!(world, PAYEE, Closed)), (1, 1));
+        assert!(world.wallet(PAYEE).is_settled(), "restored: {is_restored}");
     }
 }
 
