@@ -97,6 +97,27 @@ fn a_preimage_waits_for_no_commit_but_its_verdict_waits_for_the_preimages() {
 }
 
 #[test]
+fn towers_answers_wait_for_no_commit_of_their_own() {
+    let far = Shape { replicas: 3, server_rtt_ms: SITES_MS, phone_rtt_ms: RTT_MS, ..shape() };
+    let mut world = new_world(far);
+    let (payer, leader) = (Party::Phone(PAYER), world.leader(0).unwrap());
+    world.wake(PAYER);
+    world.run_for(5 * RTT_MS);
+    let up = Heard::<ToRelay>::between(&mut world, (payer, leader));
+    let down = Heard::<ToPhone>::between(&mut world, (leader, payer));
+    world.pay(PAYER, PAYEE, AMOUNT, LONG).unwrap();
+    wait(&mut world, |_| up.count(|it| matches!(it, ToRelay::Upload(_))) > 0);
+    let (cut_ms, replicas) = (world.env.now_ms(), (0..3).map(|it| Party::Replica(0, it)));
+    world.partition(&[&[leader], &Vec::from_iter(replicas.filter(|&it| it != leader))]);
+    world.run_for(RTT_MS);
+    let is_passed_on = |test: fn(&ToPhone) -> bool| down.times(test).last() > Some(&cut_ms);
+    assert!(is_passed_on(|it| matches!(it, ToPhone::Attestation { .. })));
+    assert!(is_passed_on(|it| matches!(it, ToPhone::PageAttestation { .. })));
+    world.heal();
+    finish_with_no_close(&mut world);
+}
+
+#[test]
 fn another_relays_delivery_is_passed_on_as_it_comes() {
     let mut claim = Claim::new();
     wait(&mut claim.world, |world| shown!(world, PAYEE, Received) == 1);

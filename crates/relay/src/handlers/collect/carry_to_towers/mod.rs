@@ -241,7 +241,7 @@ impl CarryToTowersHandler<'_> {
         }
         let connection = ConnectionId(session);
         if let Some(session) = self.sessions.get_mut(&connection) {
-            session.tell(&ToPhone::Attestation { request: number, tower, attestation });
+            session.pass_on(&ToPhone::Attestation { request: number, tower, attestation });
             if has_quorum {
                 session.presence_mut().on_towers_answered();
             }

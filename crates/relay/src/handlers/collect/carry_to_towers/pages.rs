@@ -81,7 +81,7 @@ impl CarryToTowersHandler<'_> {
         if let Some(session) = self.sessions.get_mut(&connection)
             && let Some(lacking) = session.pages_mut().on_answer(number, attestation.finding)
         {
-            session.tell(&ToPhone::PageAttestation { request: number, tower, attestation });
+            session.pass_on(&ToPhone::PageAttestation { request: number, tower, attestation });
             if lacking == 0 || attestation.finding != Finding::Good {
                 self.sessions.touch(connection);
             }
