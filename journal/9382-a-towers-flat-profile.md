@@ -28,7 +28,15 @@ So the floor for a payment is near 0.15 ms, and towers are six times above it. *
   each missing record from all three, and checked each stamp three times. In a local catch-up, stamps were 12% of its samples and serving copies a fifth of each mate's. Each record now comes once, so a refill should also be quicker.
   Pages' signatures (19%) and comparing all names with each mate (15%) stay.
 
-These have not been timed.
+They were timed together with the changes of [9380](9380-packets-are-not-the-cost.md) and [9383](9383-no-fundings-for-towers.md), not apart: release builds of 1b6f3dbf and ef3a077f side by side, on a quiet machine of 32 cores with a disk, for three fresh seeds.
+
+| | before | after | |
+| --- | --- | --- | --- |
+| `storm`, all servers, µs for a payment | 3201, 3083, 3175 | 3084, 2967, 3069 | −3.4 to −3.8% |
+| `storm`, towers | 880, 856, 874 | 787, 753, 777 | −11 to −12% |
+| One of four towers down for 29 s at 400 payments a second: towers' CPU, s | 13.2, 12.6, 13.7 | 12.1, 11.6, 12.6 | −8% |
+
+The waits were equal. The last row gains no more than the one above it, so it does not show a gain from the listings' order: only the test's count of bytes does.
 
 ## Not changed
 

@@ -453,6 +453,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9073](9073-fewer-packets-to-towers.md) Fewer packets to towers gained nothing
 - [9130](9130-a-wait-after-saved.md) A wait after *saved*, and a warning beside "All is well"
 - [9164](9164-towers-that-start-near-the-tip.md) Towers that start near the tip
+- [9381](9381-a-greeting-beside-its-towers.md) A greeting still waits for its towers
 - [9382](9382-a-towers-flat-profile.md) What is left of a tower's cost
 - [9401](9401-towers-say-their-backlog.md) Towers say their backlog
 
