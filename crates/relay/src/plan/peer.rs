@@ -103,7 +103,11 @@ impl Peer {
 
     /// Whether the peer could send `amount` on a trunk that is there.
     pub fn has_trunk_for_letter(&self, amount: Amount) -> bool {
-        self.trunks.iter().any(|it| it.cap >= Size::bare(amount).cap && it.peers_spare >= amount)
+        self.has_trunk_for_letters(amount, amount)
+    }
+
+    pub fn has_trunk_for_letters(&self, largest: Amount, sum: Amount) -> bool {
+        self.trunks.iter().any(|it| it.cap >= Size::bare(largest).cap && it.peers_spare >= sum)
     }
 
     pub fn has_urgent_wait(&self) -> bool {

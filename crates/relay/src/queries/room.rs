@@ -1,6 +1,8 @@
 //! How much room to receive a phone's channel should have: for the letters that wait, and ahead of
 //! need.
 
+use std::collections::BTreeMap;
+
 use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::{MAX_RENEWAL_ROUND_TRIP_MS, SLOW_LINK_MS};
@@ -9,7 +11,7 @@ use tallyfern_wire::{Amount, ConnectionId, Height, PhoneId, Tag};
 use crate::borrows::RoomQuery;
 use crate::parts::channels::ChannelRecord;
 use crate::parts::liquidity::{MIN_TAKE_BACK, MIN_TOP_UP, is_worn};
-use crate::plan::Size;
+use crate::plan::{Cover, Size};
 use crate::timing::{FRESH_TOP_UP_BLOCKS, IDLE_ROOM_BLOCKS};
 use crate::upgrade::is_outdated;
 
@@ -171,9 +173,25 @@ impl RoomQuery<'_> {
         };
         let peers = amounts(false).filter(|&it| Size::bare(it).cap <= cover.means);
         let own: Amount = amounts(true).sum();
-        let most = own.max(room) + cover.loan_for_letters(peers.clone().max().unwrap_or(0));
+        let most = own.max(room) + cover.loan_for_letters(self.largest_with_no_trunk(phone, cover));
         // Room for a part of a letter would be of no use.
         peers.fold(own, |sum, amount| if sum + amount <= most { sum + amount } else { sum })
+    }
+
+    /// A cap that is in a trunk already needs no coins, if that trunk can bring all its peer's letters.
+    fn largest_with_no_trunk(&self, phone: PhoneId, cover: Cover) -> Amount {
+        let mut peers = BTreeMap::<_, (Amount, Amount)>::new();
+        for mail in self.mail.of(phone).filter(|it| it.is_waiting() && it.claim.is_none()) {
+            let amount = mail.letter.face.amount;
+            if mail.origin != self.settings.id && Size::bare(amount).cap <= cover.means {
+                let (largest, sum) = peers.entry(mail.origin).or_default();
+                (*largest, *sum) = (amount.max(*largest), sum.saturating_add(amount));
+            }
+        }
+        let lacking = peers.into_iter().filter(|&(relay, (largest, sum))| {
+            !self.position().peer(relay).has_trunk_for_letters(largest, sum)
+        });
+        lacking.map(|(_, (largest, _))| largest).max().unwrap_or(0)
     }
 
     /// The room of a top-up that was cut short, while letters still need it. None is shown or
