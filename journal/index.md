@@ -217,6 +217,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9320](9320-trying-to-break-blank-drafts.md) Trying to break blank drafts
 - [9340](9340-offers-are-risked-once.md) Offers are risked once
 - [9342](9342-a-backlog-in-one-flight.md) A backlog in one flight
+- [9344](9344-a-lowered-cap-cost-a-payee-two-blocks.md) A lowered cap cost a payee two blocks
 
 ## Closes and the chain
 

@@ -243,9 +243,11 @@ impl Plan {
             None if matches!(bid, Bid::Counter | Bid::Last) => return None,
             _ => {}
         }
-        let must_insist = bid == Bid::Lowered
-            && own.is_none_or(|(_, payment)| payment == 0)
+        let helps_no_payee = own.is_none_or(|(_, payment)| payment == 0)
             && self.affordable(peer, Amount::MAX).next().is_some();
+        // Insisting takes no block, and the peer's last bid can still be taken.
+        (bid != Bid::Counter || !helps_no_payee).then_some(())?;
+        let must_insist = bid == Bid::Lowered && helps_no_payee;
         let own = own.map(|(size, _)| size);
         let is_due = bid.insists() && cap <= self.most_cap() && cap < self.at_hand();
         let granted = if is_due { cap } else { (self.free / GRANT_PART).max(SMALL.cap) };
