@@ -27,7 +27,8 @@ const MAX_TEXT_BYTES: usize = 256;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Hints {
     pub has_unsent_payments: bool,
-    pub has_plain_coins: bool,
+    /// As plain coins, or in a close whose payout the phone has yet to see.
+    pub has_money_outside: bool,
     pub lacks_channel: bool,
     /// The others then mean nothing.
     pub is_read_only: bool,
@@ -37,7 +38,7 @@ impl Hints {
     const READ_ONLY: u8 = 8;
 
     fn digit(self) -> u8 {
-        let bits = [self.has_unsent_payments, self.has_plain_coins, self.lacks_channel];
+        let bits = [self.has_unsent_payments, self.has_money_outside, self.lacks_channel];
         let digit = (0..).zip(bits).map(|(at, is_set)| u8::from(is_set) << at).sum();
         if self.is_read_only { Self::READ_ONLY } else { digit }
     }
@@ -100,9 +101,9 @@ impl SupportCode {
     }
 
     pub fn hints(&self) -> Hints {
-        let [has_unsent_payments, has_plain_coins, lacks_channel, is_read_only] =
+        let [has_unsent_payments, has_money_outside, lacks_channel, is_read_only] =
             [0, 1, 2, 3].map(|at| self.hints >> at & 1 == 1);
-        Hints { has_unsent_payments, has_plain_coins, lacks_channel, is_read_only }
+        Hints { has_unsent_payments, has_money_outside, lacks_channel, is_read_only }
     }
 
     fn digits(&self) -> String {
@@ -168,7 +169,7 @@ mod tests {
 
     #[test]
     fn a_code_holds_for_one_wallet_at_one_relay_for_some_hours() {
-        let hints = Hints { has_plain_coins: true, ..Hints::default() };
+        let hints = Hints { has_money_outside: true, ..Hints::default() };
         let (code, [phone, relay, other]) = (code(hints), keys());
         assert_eq!(code.hints(), hints);
         assert!(code.phones().contains(&phone.public()) && code.may_be_for(RelayId(107)));

@@ -68,8 +68,8 @@ fn hinted(hints: Hints) -> Vec<String> {
             "A payment waits in her outbox, and no relay has saved it. A sync with coverage sends it.",
         ),
         (
-            hints.has_plain_coins,
-            "Some of her money lies on chain, outside her channel. A sync takes it in, if it is worth the fee and her pass has room.",
+            hints.has_money_outside,
+            "Some of her money lies on chain, outside her channel, as coins or in a close. Once it is free, a sync takes it in, if it is worth the fee and her pass has room.",
         ),
         (
             hints.lacks_channel,
@@ -113,10 +113,13 @@ impl Customer {
                 ChannelStage::Open => format!("It is open, with {balance}."),
                 ChannelStage::Opening => format!("One is opening with {balance}. That takes a few blocks, and a sync."),
                 ChannelStage::Splicing => format!("It has {balance}, and waits for a deposit, a withdrawal or a top-up to confirm. That takes a few blocks, and a sync."),
-                ChannelStage::Closing => format!("One is closing with {balance}. Once the chain has paid that out, which can take the penalty window, a sync puts it into a new one."),
+                ChannelStage::Closing => format!("One is closing with {balance}. That can take the penalty window. After it, one or two syncs a few blocks apart put that into her channel."),
+                ChannelStage::PaidOut => format!("A close has paid out {balance} to her on chain. The relay cannot tell whether she has moved that since. If she has not, a sync takes it in."),
             }
         });
-        let none = self.channels.is_empty().then(|| "She has none at this relay.".into());
+        let none = self.channels.is_empty().then(|| {
+            "She has none at this relay. If one has closed, a sync finds what it paid out.".into()
+        });
         lines.chain(none).collect()
     }
 

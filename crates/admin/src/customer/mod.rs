@@ -55,6 +55,8 @@ pub enum ChannelStage {
     Open,
     Splicing,
     Closing,
+    /// Her balance has become a plain coin, and the relay has signed no channel with her since.
+    PaidOut,
 }
 
 /// The first few of `count`.

@@ -1,13 +1,14 @@
 //! What support sees of the customer whose code it has. The cost does not grow with her payments.
 
 use tallyfern_admin::{ChannelStage, Customer, CustomersChannel, Listed, ListedPayment};
-use tallyfern_wire::chain::is_commitment;
+use tallyfern_channel::Channel;
+use tallyfern_wire::chain::{Spend, coin_script, is_commitment};
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::{Height, PhoneId, Tag};
+use tallyfern_wire::{Height, PhoneId};
 
 use super::report::{incoming_stage, outgoing_stage};
 use crate::borrows::ReportQuery;
-use crate::parts::channels::Phase;
+use crate::parts::channels::{Close, Phase};
 
 /// Of her channels, of the payments to her, and of her own.
 const MAX_LISTED: usize = 20;
@@ -51,31 +52,46 @@ impl ReportQuery<'_> {
         ListedPayment { reference, amount: face.amount, cutoff, stage, is_unspent_note }
     }
 
-    /// Whether the chain may still hold her share of this close back.
-    fn is_unripe(&self, tag: &Tag) -> bool {
-        let window = Height::from(self.settings.directory.penalty_window);
-        let spend = self.channels.close(tag).and_then(|it| it.spends().first());
-        self.channels.void_since(tag, self.recent).is_none()
-            && spend
-                .is_none_or(|it| is_commitment(&it.tx) && self.chain.height() <= it.height + window)
-    }
-
     fn channels_of(&self, phone: PhoneId) -> Vec<CustomersChannel> {
         let is_coming = |tag: &_| self.channels.get(tag).is_some_and(|it| it.is_alive());
         let current = self.channels.current(&phone);
         let first = current.or_else(|| self.channels.attempts(phone).find(is_coming));
-        let tags =
-            first.into_iter().chain(self.channels.closing(phone).filter(|it| self.is_unripe(it)));
-        let records = tags.take(MAX_LISTED).filter_map(|tag| self.channels.get(&tag));
-        let channels = records.map(|record| {
-            let stage = match record.phase {
+        let stands = |tag: &_| self.channels.void_since(tag, self.recent).is_none();
+        let tags = first.into_iter().chain(self.channels.closing(phone).filter(stands));
+        let records = Vec::from_iter(tags.filter_map(|tag| self.channels.get(&tag)));
+        let last_signed_at = records.iter().map(|it| it.signed_at).max().unwrap_or(0);
+        let channels = records.into_iter().filter_map(|record| {
+            let stage = match &record.phase {
                 Phase::Funding(_) => ChannelStage::Opening,
                 Phase::Open => ChannelStage::Open,
                 Phase::Splicing | Phase::Replaced { .. } => ChannelStage::Splicing,
-                Phase::Closing(_) => ChannelStage::Closing,
+                Phase::Closing(close) => return share_of(&record.channel, close, last_signed_at),
             };
-            CustomersChannel { stage, balance: record.channel.state().balances.guest }
+            Some(CustomersChannel { stage, balance: record.channel.state().balances.guest })
         });
-        channels.collect()
+        channels.take(MAX_LISTED).collect()
     }
+}
+
+/// Where the chain has put her balance. The relay's commitment pays it at once, and her own keeps it
+/// in the vault until that is spent, however long after the penalty window.
+///
+/// A phone brings its coins to its next funding or splice, or else its code has a hint of them. So a
+/// payout from before `last_signed_at` is left out.
+fn share_of(channel: &Channel, close: &Close, last_signed_at: Height) -> Option<CustomersChannel> {
+    let balance = channel.state().balances.guest;
+    let closing = CustomersChannel { stage: ChannelStage::Closing, balance };
+    let Some(ending) = close.spends().first() else { return Some(closing) };
+    let script = coin_script(&channel.terms().keys.guest)?;
+    let payout = |spend: &Spend| {
+        let output = spend.tx.output.iter().find(|it| it.script_pubkey == script)?;
+        Some((spend.height, output.value.to_sat()))
+    };
+    let (height, balance) = match (payout(ending), close.vault_spend()) {
+        (Some(paid), _) => paid,
+        (None, Some(spend)) => payout(spend)?,
+        (None, None) => return is_commitment(&ending.tx).then_some(closing),
+    };
+    let paid_out = CustomersChannel { stage: ChannelStage::PaidOut, balance };
+    (balance > 0 && last_signed_at < height).then_some(paid_out)
 }

@@ -20,9 +20,9 @@ impl ResolutionQuery<'_> {
             .filter(|it| it.payer == phone && it.outcome().is_some() && it.preimage().is_none());
         let refunded = BTreeSet::from_iter(refunded.map(|it| (it.channel, it.face.hash)));
         let waive = |tag: Tag| {
-            let (commitment, later) = self.channels.close(&tag)?.spends().split_first()?;
-            let vault = OutPoint::new(commitment.txid(), 0);
-            let split = later.iter().find(|it| it.inputs().any(|it| it == vault)).map(Spend::txid);
+            let close = self.channels.close(&tag)?;
+            let (commitment, split) =
+                (close.spends().first()?, close.vault_spend().map(Spend::txid));
             let is_refunded = |&hash: &PaymentHash| refunded.contains(&(tag, hash));
             let channel = &self.channels.seen(&tag).channel;
             let (terms, key) = (channel.terms(), channel.keys().signer());

@@ -11,7 +11,7 @@ impl Wallet {
         let (parts, relay) = (&self.parts, self.parts.relays.relay);
         let hints = Hints {
             has_unsent_payments: parts.outgoing.iter().any(|it| it.stage == OutgoingStage::Queued),
-            has_plain_coins: !parts.funds.coins.is_empty(),
+            has_money_outside: !parts.funds.coins.is_empty() || self.holdings().closing > 0,
             lacks_channel: parts.channels.usable_home().is_none(),
             is_read_only: self.read_only().is_some(),
         };

@@ -101,7 +101,14 @@ impl Close {
         &self.spends
     }
 
-    /// Those and the summons, by each output that they spend.
+    /// The split, sweep or penalty that has emptied the commitment's vault.
+    pub fn vault_spend(&self) -> Option<&Spend> {
+        let (commitment, later) = self.spends.split_first()?;
+        let vault = OutPoint::new(commitment.txid(), 0);
+        later.iter().find(|it| it.inputs().any(|it| it == vault))
+    }
+
+    /// The spends and the summons, by each output that they spend.
     pub fn spends_by_input(&self) -> BTreeMap<OutPoint, &Spend> {
         let inputs = |spend| Spend::inputs(spend).map(move |outpoint| (outpoint, spend));
         let summons = self.summons.iter().flat_map(Summons::spends);

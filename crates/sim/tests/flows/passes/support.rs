@@ -4,13 +4,20 @@ use tallyfern_admin::{Case, CaseFinding};
 use tallyfern_relay::{Relay, owner_of_code};
 use tallyfern_sim::{Death, Shape, World};
 use tallyfern_wire::RelayId;
+use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::support::SupportCode;
 
 use super::rig::{MOST, PAYMENT};
 use super::{market, offer, reopen, sync};
-use crate::{BALANCE, LONG, visit};
+use crate::{BALANCE, LONG, shown, visit};
 
 const NOW_S: u64 = 1_800_000_000;
+const OUTSIDE: &str = "lies on chain, outside her channel";
+
+fn pass_blocks(world: &mut World, blocks: u32) {
+    world.mine(blocks);
+    world.run_for(4000);
+}
 
 fn code_of(world: &World, phone: usize) -> SupportCode {
     world.wallet(phone).support_code(NOW_S * 1000).to_string().parse().unwrap()
@@ -88,6 +95,48 @@ fn support_sees_money_that_waits_in_a_close_until_it_is_back() {
     world.wake(0);
     world.run_for(200_000);
     assert!(!assert_says(&mut world, 0, &["It is open, with 99"]).contains("closing"));
+}
+
+#[test]
+fn support_follows_a_close_that_she_sleeps_through() {
+    let mut world = World::new(Shape::default());
+    world.close(0).unwrap();
+    reopen(&mut world, 0);
+    pass_blocks(&mut world, 40);
+    assert_says(&mut world, 0, &["It is open, with 0.", "is closing with 1,000,000", OUTSIDE]);
+
+    world.wake(0);
+    world.run_for(500);
+    world.sleep(0);
+    pass_blocks(&mut world, 3);
+    let said = assert_says(&mut world, 0, &["It is open, with 0.", "has paid out 99", OUTSIDE]);
+    assert!(!said.contains("is closing"), "{said}");
+
+    // The relay has forgotten the close by now, and her phone has yet to see its payout.
+    pass_blocks(&mut world, 2 * BURIED_BLOCKS);
+    assert!(!assert_says(&mut world, 0, &[OUTSIDE]).contains("has paid out"));
+
+    world.wake(0);
+    world.run_for(60_000);
+    let said = assert_says(&mut world, 0, &["It is open, with 99"]);
+    assert!(!said.contains("clos"), "{said}");
+}
+
+#[test]
+fn support_shows_a_restored_payers_balance_once() {
+    let mut world = World::new(Shape::default());
+    (0..2).for_each(|_| offer(&mut world, 0, 1, 2500).unwrap());
+    world.restore_from_seed(0);
+    world.wake(0);
+    assert!(world.run_until(30_000, |it| shown!(it, 0, Opened) == 2));
+    world.run_for(2000);
+    world.sleep(0);
+    for blocks in [0, 40] {
+        pass_blocks(&mut world, blocks);
+        let said = assert_says(&mut world, 0, &["It is open, with 99"]);
+        assert!(!said.contains("clos"), "{said}");
+        assert_eq!(said.matches("is held until its payee syncs").count(), 2, "{said}");
+    }
 }
 
 #[test]
