@@ -457,6 +457,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9381](9381-a-greeting-beside-its-towers.md) A greeting still waits for its towers
 - [9382](9382-a-towers-flat-profile.md) What is left of a tower's cost
 - [9401](9401-towers-say-their-backlog.md) Towers say their backlog
+- [9403](9403-keeping-phones-from-the-towers.md) Keeping phones from the towers was not kept
 
 ## Restores and diaries
 
@@ -1008,6 +1009,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9160](9160-three-wrong-answers.md) Three wrong answers: a relay that was given up, missing advice, and small groups
 - [9162](9162-four-replicas.md) Four replicas on four sites
 - [9163](9163-moving-recovering-and-far-leaders.md) Moving a replica, going on from one disk, and far leaders
+- [9360](9360-large-values-in-pieces.md) Large values in pieces
 - [9420](9420-checking-four-replicas.md) Checking four replicas and the towers' late start
 - [9422](9422-receipts-at-full-rate.md) Receipts at full rate
 - [9423](9423-four-replicas-on-real-processes.md) Four replicas, far leaders and late towers on real processes
@@ -1114,7 +1116,6 @@ by their words, so one that has several subjects stands under only one of them.
 - [9001](9001-mimalloc-and-the-servers-build.md) mimalloc, and the servers' build
 - [9003](9003-the-first-gains-beside-0-8-0.md) The first gains, timed beside 0.8.0
 - [9103](9103-a-beat-that-follows-the-load.md) A beat that follows the load (**partly overturned** by [9362](9362-a-beat-that-stays-short.md))
-- [9360](9360-large-values-in-pieces.md) Large values in pieces
 - [9361](9361-a-busy-leader-shares-its-work.md) A busy leader shares its work
 - [9362](9362-a-beat-that-stays-short.md) A beat that stays short
 - [9363](9363-no-fat-lto-with-a-profile.md) No fat LTO with a profile
