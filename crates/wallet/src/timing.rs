@@ -93,7 +93,7 @@ pub(crate) const VERDICT_WAIT_MS: u64 = 30_000;
 
 // Opening, closing and the chain
 
-/// While neither the relay nor the chain answers, the pause between questions doubles within these bounds.
+/// While the chain is silent, the pause between questions that can wait doubles within these bounds.
 pub(crate) const CHAIN_BACKOFF: Backoff = Backoff::between(8000, 64_000);
 /// Promise 3. Letters that are still there after it may never be claimed.
 pub(crate) const LETTERS_FIRST_MS: u64 = 30_000;

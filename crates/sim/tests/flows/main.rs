@@ -44,6 +44,7 @@ mod reorgs;
 mod rollbacks;
 mod round_trips;
 mod shortfalls;
+mod silent_chain;
 mod slow_links;
 mod stall;
 mod steps;

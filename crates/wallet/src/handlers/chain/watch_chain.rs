@@ -31,6 +31,11 @@ impl WatchChainHandler<'_> {
             || matches!(self.funds.wish, Some(Wish::PayOut(_)))
     }
 
+    fn has_claim(&self) -> bool {
+        let mut states = self.channels.home.iter().flat_map(|it| it.channel.live_states());
+        states.any(|live| !live.state.claims.is_empty())
+    }
+
     pub fn watch_chain(&mut self) {
         self.open_channel().look_for_relays_coins();
         if self.link.failures() >= UNREACHABLE_AFTER && !self.chain.is_up_to_date() {
@@ -44,7 +49,8 @@ impl WatchChainHandler<'_> {
         let has_work = self.has_chain_work()
             || self.choose_relay().doubts_relay()
             || self.offer_payment().doubts_height();
-        let is_spared = !has_work && self.link.effort().is_sparing(now_ms);
+        // With no chain, towers give no height, so every phone that is awake grows suspicious.
+        let is_spared = !has_work && (self.link.effort().is_sparing(now_ms) || !self.has_claim());
         let spared_ms = if is_spared { self.chain.spared_until_ms() } else { 0 };
         let not_before_ms = self.chain.next_question_ms(now_ms, haste_ms, may_wait).max(spared_ms);
         if self.chain.is_asking() {

@@ -60,7 +60,7 @@ pub(crate) struct ChainWatch {
     /// `None` until a query of this coverage has been answered, or has failed.
     recheck_at_ms: Option<u64>,
     not_before_ms: u64,
-    /// When the last question timed out, and the pause that a sparing phone makes after it.
+    /// When the last question timed out, and the pause before another that can wait.
     silence: Option<(u64, u64)>,
     /// On a slow link: when a question would find the funding final, and the round trip.
     final_at_ms: Option<(u64, u64)>,
