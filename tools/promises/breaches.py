@@ -161,6 +161,8 @@ class Breaches(Probes):
         asleep, unspliced, spliced = (self.user(name, 1) for name in ("asleep", "old", "new"))
         claimers = [self.user(f"claimer{n}", 1) for n in range(CLAIM_TURNS)]
         victims = [asleep, unspliced, spliced]
+        release = self.rig.tool("--version")[1].split()[1]
+        needs_splice = [int(part) for part in release.split(".")] < [0, 7]
         self.steal(victims)
         self.revoke(asleep)
         for user in [*claimers, unspliced]:
@@ -181,7 +183,7 @@ class Breaches(Probes):
             self.revoke(user)
         old_funding = self.funding(spliced)
         self.steal([spliced])
-        if self.funding(spliced) == old_funding:
+        if needs_splice and self.funding(spliced) == old_funding:
             raise RuntimeError("an older channel was not spliced")
         self.revoke(spliced)
         self.breach([spliced], "a state after its splice")

@@ -8,9 +8,11 @@ from pathlib import Path
 from typing import Any
 
 import chain
+import scripts
+import scripts_stores
 from cluster import Node, Rig, own_subnet, send
-from scripts import SCRIPTS
 
+SCRIPTS = scripts.SCRIPTS | scripts_stores.SCRIPTS
 REPROS = {path.stem: path for path in sorted(Path(__file__).parent.glob("repro/*.jsonl"))}
 
 
@@ -19,9 +21,12 @@ def read_lines(path: Path) -> list[dict[str, Any]]:
 
 
 def read_chain(rig: Rig, out: Path) -> list[dict[str, Any]]:
-    nodes, host = [Node(rig, it) for it in sorted(out.glob("config/chain*.toml"))], own_subnet()
-    public, raft = ([f"{host}.{n + 1}:{port}" for n in range(3)] for port in (21000, 21001))
-    for node, address in zip(nodes, public, strict=False):
+    configs = [it for it in sorted(out.glob("config/chain*.toml")) if "directory" not in it.name]
+    nodes, host = [Node(rig, it) for it in configs], own_subnet()
+    public, raft = (
+        [f"{host}.{n + 1}:{port}" for n in range(len(nodes))] for port in (21000, 21001)
+    )
+    for node, address in zip(nodes, public, strict=True):
         text = f'listen = "{address}"\ndata_dir = "{node.data}"\nblock_ms = 600000\n'
         if place := node.settings.get("replicas"):
             text += f'[replicas]\nindex = {place["index"]}\nkey = "{place["key"]}"\n'

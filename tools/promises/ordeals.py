@@ -52,14 +52,22 @@ def upgrade(cluster: Cluster) -> None:
 
 
 def upgrade_by_deploy(cluster: Cluster) -> None:
-    """The changelog's own commands, which give the chain three replicas. Its first is then lost."""
+    """The changelog's own commands, which add a fourth site and tower.
+
+    A chain of one replica gets three. Its first is then lost.
+    """
     rig = cluster.rig
     time.sleep(LENGTH_S / 3)
     with cluster.fault("upgrade", list(cluster.nodes.values()), is_outage=True):
         kill_old_release(cluster)
-        rig.must("deploy", "replicate-chain")
+        if len(cluster.service("chain")) == 1:
+            rig.must("deploy", "replicate-chain")
         # Undrained, so that payments in every state go through the upgrade.
         cluster.apply("--move-cutoffs")
+        for host in range(2, 6):
+            rig.must("deploy", "host", f"{cluster.subnet}.{host}", "--site", f"site{host}")
+        rig.must("deploy", "add-tower", "group-0")
+        cluster.apply()
         cluster.adopt()
     time.sleep(LENGTH_S / 3)
     with cluster.fault("empty", [first := cluster.nodes["chain.0"]], is_outage=False):
