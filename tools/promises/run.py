@@ -47,7 +47,7 @@ WAVES = [
     ["day", "cutoff", "probes", "leaving", "undone-leave", "lost-phone", *CHAINS, *TRIALS],
     ["wallets", "operator", "rotation", "business", "market", "slow", "breach", "deposed"],
     list(ORDEALS),
-    ["blanks", "blank-thief", "many-holds", "four-sites", "empty-towers"],
+    ["blanks", "blank-thief", "payday", "many-holds", "four-sites", "empty-towers"],
     ["leader-chain", "leader-peer", "leader-towers", "letters", "reveals", "thief", "requests"],
     ["stalls", "busy", "poor-relay", "old-channels", "tower-disks", "first-start", "void-splice"],
     [

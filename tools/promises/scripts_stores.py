@@ -81,6 +81,21 @@ def blank_thief(seed: int) -> list[Line]:
     return s.end(70)
 
 
+def payday(seed: int) -> list[Line]:
+    """Payees wake briefly to their wages, just as the payers' relay hangs for 25 s.
+
+    The wages come to more than their own relay's budget for blank locks.
+    """
+    s = Script("payday", seed, phones=1200, relays=2, towers=4, links="frames")
+    s.world |= {"phone_inbound": 400_000, "relay_funds": 1_000_000_000}
+    for payee, payer in zip(s.phones_at(0), s.phones_at(1), strict=True):
+        s.pay(-0.001, payer, payee, s.rng.randint(200_000, 380_000))
+        s.stay(s.rng.uniform(4, 6), s.rng.uniform(1, 2), payee, silent=True)
+        s.stay(s.rng.uniform(40, 50), 32, payee)
+    s.pause(4, 25, "relay-1")
+    return s.end(83)
+
+
 def many_holds(seed: int) -> list[Line]:
     """Payers with hundreds of holds pay on, while these end in any order and all replicas die.
 
@@ -170,6 +185,7 @@ def empty_towers(seed: int) -> list[Line]:
 SCRIPTS: dict[str, Callable[[int], list[Line]]] = {
     "blanks": blanks,
     "blank-thief": blank_thief,
+    "payday": payday,
     "many-holds": many_holds,
     "four-sites": four_sites,
     "empty-towers": empty_towers,
