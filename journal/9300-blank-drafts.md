@@ -26,7 +26,7 @@ It found four faults, and the simulator's cheats catch each of them if its fix i
 | Fault | Fix |
 | --- | --- |
 | A withdrawn draft's successes open a blank state with the same number | The channel stores the last state whose draft had any. For data of 0.8.0 that is the current one plus two |
-| One hold could leave any number of published blank locks | A budget for those that are signed, and a cap on their timeout |
+| One hold could leave any number of published blank locks | A budget for them, and a cap on their timeout |
 | A phone that lost its coverage came back to a close | No close over a blank lock's deadline, and none is drafted or backed within six hours of a cutoff |
 | A published blank lock bound its letter to a dead channel | To the relay its payments are absent, and no backup lists them. A phone opens a published lock only with its successes, which the relay sends with the letter |
 
@@ -35,8 +35,11 @@ It found four faults, and the simulator's cheats catch each of them if its fix i
 **The budget is not weighted by time.** The review allowed only expiries within two days, which would have shut out every trader who [asks for more](9191-the-payee-asks-for-time.md).
 A weight lets a cheat fill the budget for a month with a thirtieth of the money. A claim lock may time out before its payments, so the relay caps the lock at the longest time that a payee can ask for, and counts only amounts.
 
-**Unsigned drafts do not count,** or hellos alone would fill the budget. So more drafts can be out than could all be signed blank. The first version closed a channel at once when its lock did not fit.
-A payroll that a full trunk refuses would have closed honest channels that way. Honest locks are cancelled in a round trip, so the relay now waits 10 s first.
+**Drafts count from when they are sent.** At first only signed locks did, so that hellos alone could not fill the budget. More drafts could then be out than could all be signed blank, and the relay closed a channel whose lock did not fit.
+Waiting 10 s for other locks to be cancelled saved a crowd that stays awake (19385e7f has that design). But a tester hung the payers' relay for 25 s while 600 payees woke for a second or two, each to a large payment,
+and 380 honest channels closed, as sleepers cancel nothing. Now the relay signs whatever it has drafted, and that close is gone. A full budget costs only the fourth round trip.
+The count is in memory, and unanswered drafts rest, so a new leader forgets those. Reading them all would slow every takeover, to bound a cheat that needs takeovers.
+`a_crowd_that_wakes_briefly_while_its_payers_relay_hangs_keeps_its_channels` replaces the test of the crowd that stayed awake.
 
 **A phone waited for a published blank lock to time out,** as for any lock that it cannot open. A run with lost phones found that: the wallet was paid in its next channel, and still counted as closing for a day.
 It now follows such a lock for one penalty window, in which towers would take it if a backup had lied.

@@ -92,7 +92,7 @@ pub struct Settings {
     /// A letter goes into a blank draft only so long before its cutoff. The relay backs the lock a
     /// round trip sooner than it would sign any other, and must then close if the phone stays away.
     pub blank_lead_blocks: Height,
-    /// Blank drafts end once the locks that were signed blank hold this part of the funds.
+    /// Blank drafts end once blank locks, drafted or signed, hold this part of the funds.
     pub blank_part: Amount,
     /// How many payments stay in memory once they are stored. As much mail does, and half as many
     /// channels.

@@ -90,8 +90,6 @@ pub(crate) const SLOW_GATHER_MS: u64 = 750;
 /// relays would split most wakes in two, and become busier.
 pub(crate) const GATHERED_LOCK_TIMES: u64 = 3;
 pub(crate) const LONGEST_GATHER_MS: u64 = 1800;
-/// How long a blank draft that cannot be backed waits for other blank locks to be cancelled.
-pub(crate) const BLANK_BUDGET_MS: u64 = 10_000;
 /// The release, and three steps on the trunk.
 pub(crate) const COMMITS_IN_A_LOCK: u64 = 4;
 /// A batch waits no longer for the next release of a flight of letters.

@@ -57,7 +57,7 @@ impl BudgetQuery<'_> {
         self.settings.max_daily_loss.unwrap_or_else(usual)
     }
 
-    /// What locks that were signed blank may hold before blank drafts end.
+    /// What blank locks may hold, drafted or signed.
     pub fn for_blank_locks(&self) -> Amount {
         (self.utxos.funds() + self.loans.total()) / self.settings.blank_part
     }

@@ -240,14 +240,14 @@ fn one_small_payment_leaves_only_a_few_locks_standing() {
     assert!((2..8).contains(&locks.len()) && !locks.contains(&0), "{locks:?}");
 }
 
-/// No draft counts until it is signed, so each is made against the whole budget.
+/// Together they ask for more than the budget, and each for half of what the first may have.
 #[test]
-fn a_gang_that_gathers_drafts_and_signs_them_at_once_ties_up_a_sixteenth_at_most() {
+fn a_gang_that_gathers_drafts_and_signs_them_at_once_ties_up_one_budget_at_most() {
     const GANG: usize = 48;
     let shape = Shape { phones: 2 * GANG, phone_balance: 50_000_000, ..blank_shape() };
     let mut world = World::new(Shape { relay_funds: Some(100_000_000), ..shape });
     let (gang, funds) = (Vec::from_iter((0..GANG).map(|it| 2 * it + 1)), funds(&world));
-    gang.iter().for_each(|&it| _ = world.pay(PAYER, it, funds / 560, LIFE).unwrap());
+    gang.iter().for_each(|&it| _ = world.pay(PAYER, it, funds / 1120, LIFE).unwrap());
     visit(&mut world, PAYER);
     let hosted = |world: &World| Vec::from_iter(gang.iter().map(|&it| world.hosted_channel(it)));
     for is_heard in [false, true] {
@@ -264,9 +264,9 @@ fn a_gang_that_gathers_drafts_and_signs_them_at_once_ties_up_a_sixteenth_at_most
         world.run_for(1500);
         gang.iter().for_each(|&it| world.sleep(it));
         world.remove_taps();
-        assert!(is_heard || hosted(&world).iter().all(Channel::has_blank_draft));
+        assert!(is_heard || hosted(&world).iter().any(Channel::has_blank_draft));
     }
     let signed = hosted(&world).into_iter().filter(|it| it.publishable().is_blank);
     let tied: Amount = signed.map(|it| it.publishable().state.claims[0].amount).sum();
-    assert!((funds / 32..=funds / 16).contains(&tied), "{tied} of {funds}");
+    assert!((funds / 128..=funds / 32).contains(&tied), "{tied} of {funds}");
 }

@@ -126,10 +126,9 @@ fn a_close_over_a_blank_lock_ends_for_the_phone_long_before_the_lock_times_out()
     }
 }
 
-/// The trunk takes two at a time. Each draft is nearly as large as one can be, and together they are
-/// more than may be signed blank.
+/// Each payment could have a blank draft by itself, and together they are several budgets.
 #[test]
-fn a_crowd_whose_locks_are_refused_at_once_keeps_its_channels() {
+fn a_crowd_that_wakes_briefly_while_its_payers_relay_hangs_keeps_its_channels() {
     const CROWD: usize = 48;
     let (amount, relay_funds, trunk_balance) = (190_000, Some(60_000_000), 5_000_000);
     let shape = Shape { phones: 2 * CROWD, phone_rtt_ms: RTT_MS, ..shape() };
@@ -139,10 +138,13 @@ fn a_crowd_whose_locks_are_refused_at_once_keeps_its_channels() {
         world.pay(payee - 1, payee, amount, DAY).unwrap();
         visit(&mut world, payee - 1);
     }
+    world.set_paused(PAYERS_RELAY, true);
     payees.iter().for_each(|&payee| world.wake(payee));
-    world.run_for(60_000);
-    let missed = ways(&mut world)[2];
-    assert!(missed > 30, "{missed} missed");
+    world.run_for(4 * RTT_MS);
+    payees.iter().for_each(|&payee| world.vanish(payee));
+    world.run_for(25_000);
+    world.set_paused(PAYERS_RELAY, false);
+    assert!(ways(&mut world)[2] > 0, "none was signed blank");
     finish_with_no_close(&mut world);
 }
 

@@ -1,12 +1,12 @@
-//! The claim locks that the relay has signed blank. A phone can publish one, and it then ties the
-//! relay's money up until its timeout with no payment behind it (R32).
+//! The blank claim locks that the relay has signed, or has drafted and so may have to sign. A phone
+//! can publish one, and it then ties the relay's money up until its timeout (R32).
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_channel::Channel;
 use tallyfern_wire::{Amount, Height, Tag};
 
-/// A new leader makes it from the records.
+/// A new leader makes it from the records that it reads, so it lacks the drafts that rest.
 #[derive(Default)]
 pub(crate) struct BlankLocks {
     by_channel: BTreeMap<Tag, (Height, Amount)>,
@@ -17,8 +17,8 @@ pub(crate) struct BlankLocks {
 impl BlankLocks {
     pub(super) fn recount(&mut self, tag: Tag, channel: &Channel) {
         self.forget(tag);
-        let signed = channel.live_states().find(|it| it.is_blank && it.their_commitment.is_some());
-        let claims = signed.map_or(&[][..], |it| &it.state.claims);
+        let blank = channel.live_states().find(|it| it.is_blank);
+        let claims = blank.map_or(&[][..], |it| &it.state.claims);
         if let Some(timeout) = claims.iter().map(|claim| claim.timeout).max() {
             let amount = claims.iter().map(|claim| claim.amount).sum();
             self.by_channel.insert(tag, (timeout, amount));

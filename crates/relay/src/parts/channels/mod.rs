@@ -199,7 +199,7 @@ impl Channels {
         Arc::make_mut(&mut self.edit(tag).channel)
     }
 
-    /// After each step of its phone's.
+    /// After each step of its phone's, and when a blank draft is made or withdrawn.
     pub fn recount_blanks(&mut self, tag: Tag) {
         self.table.get(&tag).inspect(|record| self.blanks.recount(tag, &record.channel));
     }

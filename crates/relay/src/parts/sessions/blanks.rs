@@ -89,12 +89,7 @@ impl Letters {
         let backlog_ms = (self.shown.in_places().len() / LOCKS_IN_A_MS) as u64;
         let wait_ms =
             if are_held_up { self.lock_wait_ms(usual_lock_ms) } else { RELEASE_OVERDUE_MS };
-        self.await_backing(now_ms) + wait_ms + backlog_ms
-    }
-
-    /// Gives the time since which the phone's signature has waited.
-    pub fn await_backing(&mut self, now_ms: u64) -> u64 {
-        *self.blanks.signed_ms.get_or_insert(now_ms)
+        *self.blanks.signed_ms.get_or_insert(now_ms) + wait_ms + backlog_ms
     }
 
     pub fn stop_awaiting_backing(&mut self) {

@@ -6,15 +6,11 @@ use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::{Amount, ConnectionId, Tag};
 
 use crate::borrows::UpdateChannelHandler;
-use crate::effects::Timer;
 use crate::handlers::collect::claim_letters::Backing;
 use crate::parts::sessions::Splice;
-use crate::timing::{BLANK_BUDGET_MS, RELEASE_POLL_MS};
 
-/// A draft may have this part of what is left of the budget, so it takes many misses to end them all.
+/// A draft may have this part of what is left of the budget, so no few phones can end them all.
 const DRAFT_PART: Amount = 16;
-/// Drafts that were sent before the budget ran out are still signed blank, up to so many budgets.
-const MOST_BUDGETS: Amount = 2;
 
 impl UpdateChannelHandler<'_> {
     /// For a greeting that has no other draft, and behind a proposal that the phone can sign at once.
@@ -66,6 +62,7 @@ impl UpdateChannelHandler<'_> {
         let planned =
             self.channels.update(&tag).plan_blank_draft(changes, session.agenda().hash_ahead());
         planned.expect("every part was checked against the channel's rules");
+        self.channels.recount_blanks(tag);
         self.send_planned_draft(connection, tag);
     }
 
@@ -83,7 +80,6 @@ impl UpdateChannelHandler<'_> {
         }
         require(channel.pending_changes().is_none(), "a step skips a state")?;
         let claims = channel.newest_state().claims.clone();
-        let amount = claims.iter().map(|claim| claim.amount).sum();
         match self.claim_letters().back_blanks(connection, tag, &claims) {
             Backing::Awaited => return Ok(()),
             Backing::Given => {
@@ -92,34 +88,12 @@ impl UpdateChannelHandler<'_> {
                 self.gauges.claims_mut().short += 1;
                 self.sessions[&connection].letters_mut().on_blank_backed();
             }
-            Backing::Missed if self.may_sign_blank(amount) => {
+            Backing::Missed => {
                 self.gauges.claims_mut().missed += 1;
                 self.sessions[&connection].letters_mut().on_blank_failed(self.context.now_ms);
-            }
-            Backing::Missed => {
-                self.await_budget(connection, tag);
-                return Ok(());
             }
         }
         let step = self.sessions[&connection].agenda_mut().take_signature().expect("it has one");
         self.take_step(connection, tag, *step)
-    }
-
-    fn may_sign_blank(&mut self, amount: Amount) -> bool {
-        let standing = self.channels.blanks_mut().total_at(self.chain.height());
-        standing + amount <= MOST_BUDGETS * self.budget().for_blank_locks()
-    }
-
-    /// Honest phones cancel their blank locks in a round trip, so a crowd of misses ends by itself.
-    fn await_budget(&mut self, connection: ConnectionId, tag: Tag) {
-        let now_ms = self.context.now_ms;
-        let signed_ms = self.sessions[&connection].letters_mut().await_backing(now_ms);
-        if now_ms < signed_ms + BLANK_BUDGET_MS {
-            let at_ms = (now_ms + 1).next_multiple_of(RELEASE_POLL_MS);
-            self.effects.is_due(at_ms, Timer::Session(connection));
-        } else {
-            let cause = "its phone has signed a blank lock, and too many of those stand";
-            self.close_channel().force_close(tag, cause);
-        }
     }
 }

@@ -88,7 +88,7 @@ impl UpdateChannelHandler<'_> {
         }
         // A blank draft has taken no letter.
         if is_blank {
-            return;
+            return self.channels.recount_blanks(tag);
         }
         self.watch_claims().unwatch_claim_deadlines(tag, &changes.claims);
         let phone = self.sessions[&connection].phone();
