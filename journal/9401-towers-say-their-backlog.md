@@ -29,3 +29,12 @@ A fluid model with that lag was run for 108 settings. A gentle factor and a slow
 A sudden fall to 40% of the capacity still pushes what has begun past 4 s, whatever the brake does.
 
 Only the median group counts, and a phone whose first group has a backlog is sent to its second.
+
+## A review took the ration out again
+
+The third mend let anybody keep a phone from its towers. Two relays can give themselves a backlog, and so does a real overload. Junk hellos then take every turn, as they are not yet authenticated, and a phone that is refused does not try TCP.
+Its relay could withhold a record meanwhile, against R19. Sparing phones with a deadline does not help, as anybody can claim one. So the ration, which b800f590 has, is gone.
+**The table above was measured with it, and was not repeated without.**
+
+The second mend also gave a lying relay 8 s for R19's 4: it said that it was busy, and called the first group unreached just before the 4 s had passed. The longer wait now counts from when the record was first owed.
+Both were found and mended by reading, and neither has a scripted test.

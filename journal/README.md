@@ -64,7 +64,7 @@ The [manual](../README.md#documentation) tells what is true now. These are the k
 - An older relay is indexed in bounded batches ([3160](3160-indexing-in-bounded-batches.md)).
 - A backlog goes at the rate that its link is measured to carry ([2870](2870-flights-of-letters.md), [2930](2930-backlogs-at-the-links-rate.md)). [3095](3095-the-backlog-on-packets.md) corrects the figures.
 - One loop serves all phones, and answers the idle ones itself ([2931](2931-one-loop-and-idle-phones.md)). [2902](2902-what-is-left-of-a-payments-cost.md) says where the rest of the CPU goes.
-- At full size, a machine runs out of packets before it runs out of cores ([3000](3000-the-first-full-size-run.md)).
+- At full size, a machine runs out of packets before it runs out of cores ([3000](3000-the-first-full-size-run.md)). Servers mostly wait ([9460](9460-where-the-time-goes-at-full-size.md)), and phones that turn to the chain can keep it down ([9461](9461-three-round-trips-at-full-size.md)).
 - A large mesh tries few detours at once and keeps its links quiet, and a later directory follows the payments ([3200](3200-a-hundred-relays.md)).
 
 ## Operating

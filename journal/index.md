@@ -218,6 +218,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9340](9340-offers-are-risked-once.md) Offers are risked once
 - [9342](9342-a-backlog-in-one-flight.md) A backlog in one flight
 - [9344](9344-a-lowered-cap-cost-a-payee-two-blocks.md) A lowered cap cost a payee two blocks
+- [9470](9470-a-payday-in-an-outage.md) A payday in an outage
 
 ## Closes and the chain
 
@@ -458,6 +459,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9382](9382-a-towers-flat-profile.md) What is left of a tower's cost
 - [9401](9401-towers-say-their-backlog.md) Towers say their backlog
 - [9403](9403-keeping-phones-from-the-towers.md) Keeping phones from the towers was not kept
+- [9461](9461-three-round-trips-at-full-size.md) Three round trips at full size
 
 ## Restores and diaries
 
