@@ -9,7 +9,6 @@ use tokio::sync::Mutex;
 use super::carrier::Carrier;
 use super::door::Door;
 use super::exchange::Exchange;
-use super::ration::Ration;
 use super::routes::{Inbox, Source};
 use super::{Datagram, Id, Notice, Sealed};
 use crate::Switchboard;
@@ -24,7 +23,6 @@ pub struct Post {
     /// For a switchboard that listens too.
     pub news: News,
     pub door: Door,
-    pub ration: Ration,
 }
 
 impl Post {

@@ -122,12 +122,6 @@ impl Lobby {
         relays.filter_map(warn).collect()
     }
 
-    /// Any relay can give itself a backlog, and must not keep its phones from the tower by that (R19).
-    pub fn are_most_relays(&self, count: usize) -> bool {
-        let relays = || self.lines.keys().filter(|it| matches!(it, Role::Relay(_))).count();
-        count >= 2 && 2 * count > relays()
-    }
-
     pub fn charge(&mut self, party: Role, time: Duration) {
         self.lines.entry(party).or_default().used += time;
     }
@@ -177,7 +171,6 @@ mod tests {
         });
         let warning = |ms| vec![(1, vec![Remark::Backlog(ms)])];
         assert_eq!(told, [vec![], warning(300), vec![], warning(400)]);
-        assert!(!lobby.are_most_relays(1));
     }
 
     #[test]

@@ -161,10 +161,15 @@ impl ConsultTowersHandler<'_> {
             }
             _ => u64::MAX,
         };
-        let patience_ms = match route.is_direct() {
-            true => self.speed().patience_ms(round_trips).min(longest_ms),
-            false => self.speed().relayed_patience_ms().min(longest_ms),
-        };
+        let mut patience_ms = self.speed().patience_ms(round_trips);
+        if !route.is_direct() {
+            // R19: a busy relay gets its longer wait once, and not again for each group.
+            let (now_ms, since_ms) = (self.context.now_ms(), self.towers.routing.owed_since_ms());
+            let owed_ms = since_ms.map_or(0, |ms| now_ms.saturating_sub(ms));
+            patience_ms =
+                patience_ms.max(self.speed().relayed_patience_ms().saturating_sub(owed_ms));
+        }
+        let patience_ms = patience_ms.min(longest_ms);
         let mut wait_ms = patience_ms + self.speed().upload_ms(copies * bytes);
         if !route.is_direct() {
             // The relay chooses how large a batch is, and how narrow the link seems.
