@@ -7,7 +7,7 @@ Does the short way hold there, with a clean audit, and what is the tail now? The
 ## The run: it collapses
 
 The script, the sites and the fault were the first run's. The program was 1b6f3dbf with blank drafts, the merchants' single flight and the towers' savings, as they stood shortly before they were merged.
-It also had the greeting that [9383](9383-no-fundings-for-towers.md) dropped. It lacked the later beat, [the earlier takeover](9400-a-takeover-that-starts-sooner.md) and [the towers' word of a backlog](9401-towers-say-their-backlog.md).
+It also had the greeting that [9381](9381-a-greeting-beside-its-towers.md) dropped. It lacked the later beat, [the earlier takeover](9400-a-takeover-that-starts-sooner.md) and [the towers' word of a backlog](9401-towers-say-their-backlog.md).
 
 **These were other machines, and worse ones.** They lost 13 to 17% of their time to other tenants, where the first run's lost 3 to 7. Two lost a third.
 One disk outside the lost site stalled for up to 3 s at a time, from 60 to 75 s. So the two runs cannot tell whether the changes made the network easier to tip over.
