@@ -42,6 +42,15 @@ So each such phone dialled all three replicas about every 6 s, and 160,000 were 
 **The change.** A phone with no claim, close, funding or restore now pauses for 8 to 64 s after a question that timed out, whatever its relay does.
 In the simulator an idle phone asked 46 times in five minutes, and now asks at most 8. **That has not run at full size.** By count it leaves about 7,000 dials a second for three machines, which may still be too many.
 
+## The audit
+
+**It failed, on waits and on early refunds.** It found no payment that was lost or paid twice, and no wrong balance.
+
+- 938,404 of 6,968,732 payments missed their 30 s. Wake-to-paid p99 was 219 s. The phones' own machines were up to 64 s late as the backlog came.
+- 69,774 were refunded before their cutoff. All were for the busiest merchant, whose 300 a second come to more than a mailbox's 100,000 letters in six minutes. That cause is by count, and was not seen in a log.
+- Relays closed 227 channels, each over a phone that had vanished in mid-claim with a payment about to expire. The script has 50,000 payments that race their cutoffs in the storm.
+- 74% of batches took the short way, and 6% missed it. Those counts include the collapse.
+
 ## What stands in the way
 
 - **The first fall.** It came 18 s before the chain's, from phones that dial eight towers when their relay cannot reach one. [9403](9403-keeping-phones-from-the-towers.md) tried to stop that, and would have sent more phones to the chain. With the pause above it is worth another try.
