@@ -2,7 +2,7 @@
 
 **Problem.** At the storm's peak each of 40 relays talks to 60 towers, so a packet carries few messages. The shape `mesh` of `tools/measure/shapes.py` gives each link that traffic, with 12 relays and 8 towers.
 
-Two designs were built, as switches in 8edd5ca0 (the branch `keep/gateway`).
+Two designs were built, as switches on a branch that has since been lost.
 
 - **A gateway.** A relay sends a group's frames to one of its towers. That passes them to its mates, and returns the answers together once three towers have answered. Each answer is still its tower's own.
 - **Shared packets.** A tower holds answers that no payee waits for until it has another for that relay, for up to 150 ms. The relay's gap rises from 100 to 150 ms.
