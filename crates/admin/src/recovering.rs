@@ -31,7 +31,10 @@ impl Overview {
         let has_waited =
             |it: &&Report| it.status.as_ref().is_some_and(|it| it.uptime_ms >= SURE_AFTER_MS);
         let is_stuck = quorum.lost_stores().is_some_and(|(lost, _)| lost.iter().all(has_waited));
-        if is_stuck || quorum.leader().is_some() {
+        // A leader that has just lost its followers still calls itself one.
+        let sound =
+            quorum.0.iter().filter(|it| it.membership().is_some_and(|it| !it.is_recovering));
+        if is_stuck || (quorum.leader().is_some() && 2 * sound.count() > quorum.0.len()) {
             return Vec::new();
         }
         let problems = quorum.0.iter().flat_map(Report::problems);
