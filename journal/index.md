@@ -460,6 +460,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9401](9401-towers-say-their-backlog.md) Towers say their backlog
 - [9403](9403-keeping-phones-from-the-towers.md) Keeping phones from the towers was not kept
 - [9461](9461-three-round-trips-at-full-size.md) Three round trips at full size
+- [9660](9660-the-takeover-and-the-brake-at-full-size.md) The takeover and the towers' brake at full size
 
 ## Restores and diaries
 
