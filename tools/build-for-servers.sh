@@ -6,9 +6,21 @@ cd "$(dirname "$0")/.."
 
 host=$(rustc --print host-tuple)
 llvm=$(rustc -vV | sed -n 's/^LLVM version: \([0-9]*\).*/\1/p')
-if ! profdata=$(command -v "$(rustc --print sysroot)/lib/rustlib/$host/bin/llvm-profdata" ||
-    command -v "llvm-profdata-$llvm" || command -v llvm-profdata); then
-    echo "llvm-profdata is missing: run 'rustup component add llvm-tools', or install llvm-$llvm" >&2
+# An older tool cannot read the counts, which would show only after the first build and the storm.
+is_new_enough() {
+    local version
+    version=$("$1" merge --version 2>/dev/null | sed -n 's/.*LLVM version \([0-9]*\).*/\1/p')
+    ((${version:-0} >= llvm))
+}
+profdata=
+for tool in "$(rustc --print sysroot)/lib/rustlib/$host/bin/llvm-profdata" "llvm-profdata-$llvm" llvm-profdata; do
+    if is_new_enough "$tool"; then
+        profdata=$tool
+        break
+    fi
+done
+if [[ -z $profdata ]]; then
+    echo "no llvm-profdata of LLVM $llvm or later: run 'rustup component add llvm-tools', or install llvm-$llvm" >&2
     exit 2
 fi
 
