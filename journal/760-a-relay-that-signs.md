@@ -1,7 +1,7 @@
 # A relay that signs
 
 The simulator's older cheats only drop or edit messages, and its money checks stand down for them. `--cheat relay` is a host with none of the real relay's
-logic, and [a judge](../docs/simulator.md#cheats-that-sign) that reads the chain. For the channel of 700 to 703 it spoils the signatures on successes, floods at up to
+logic, and [a judge](../docs/internals/simulator.md#cheats-that-sign) that reads the chain. For the channel of 700 to 703 it spoils the signatures on successes, floods at up to
 120 times the usual fee, has any offer that was ever broadcast mined, and hosts channels of the older kind until it splices them.
 
 ## What it found

@@ -2,7 +2,7 @@
 
 **Problem.** After `remove-group --force` over dead towers, old states stayed unguarded for the rest of a channel's life. A phone counts acknowledged records by group, so it expected none from the heir.
 
-**Fix.** The channel's home group must also have what removed groups had acknowledged. If it has too few, the phone has the channel spliced, as after [lost records](../docs/towers.md#lost-records).
+**Fix.** The channel's home group must also have what removed groups had acknowledged. If it has too few, the phone has the channel spliced, as after [lost records](../docs/reference/towers.md#lost-records).
 Nothing new is stored or sent. Splicing every channel after any removal was rejected, as an orderly removal loses nothing.
 
 **Cost.** One needless splice, if a later group becomes the channel's home before the phone has made another update.

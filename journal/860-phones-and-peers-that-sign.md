@@ -1,6 +1,6 @@
 # Phones and peers that sign whatever they like
 
-`--cheat phone` and `--cheat peer` put such a party against two honest relays, and [a judge](../docs/simulator.md#cheats-that-sign) reads the chain.
+`--cheat phone` and `--cheat peer` put such a party against two honest relays, and [a judge](../docs/internals/simulator.md#cheats-that-sign) reads the chain.
 
 **The first version found none of seven undone fixes,** in 400 seeds each. Its moves were all there, but each came at a random time, so it claimed too early to steal.
 It now lies in ambush: it sits on a lock until the payer's refund, and aims its floods, pins, reorgs and strangers at the relay's deadline.

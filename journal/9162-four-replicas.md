@@ -6,7 +6,7 @@ A restarted replica cannot know whether its disk has gone back in time, so it as
 
 ## The design
 
-Any two majorities of four share two replicas, so one of those may have forgotten. A restarted replica then needs two of three answers. [Replication](../docs/replication.md#four-replicas) has the rules.
+Any two majorities of four share two replicas, so one of those may have forgotten. A restarted replica then needs two of three answers. [Replication](../docs/internals/replication.md#four-replicas) has the rules.
 
 | Question | Choice | What was weighed |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Trying to break blank drafts
 
-Someone who had not written [blank drafts](../docs/protocol.md#blank-drafts) tried to break them. No way to take money or strand a payment was found.
+Someone who had not written [blank drafts](../docs/reference/protocol.md#blank-drafts) tried to break them. No way to take money or strand a payment was found.
 The relay then closed a channel whose blank lock did not fit two budgets, and this check wrongly judged that only a rich gang could cause that. A hung peer can too ([9300](9300-blank-drafts.md)).
 
 Beside the scripted tests, 2,100 seeds with faults ran, and 1,200 of them with one draft in three forced to miss. So did 420 with a cheating relay, 270 with a cheating phone and 220 with a cheating peer.

@@ -8,7 +8,7 @@ The plan was to release the backlog in slices as the phone opens it. But a chann
 A trace showed that the time went on round trips, and little of it on opening letters:
 
 1. The greeting could have only 15 kB, as the phone's address was not proved. The rest came a round trip later, and in a window that had to grow.
-2. The backlog was too long for a [blank draft](../docs/protocol.md#blank-drafts), so it took the fourth round trip.
+2. The backlog was too long for a [blank draft](../docs/reference/protocol.md#blank-drafts), so it took the fourth round trip.
 
 ## What was built
 

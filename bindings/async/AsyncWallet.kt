@@ -1,4 +1,4 @@
-// The wallet for coroutines. It needs kotlinx-coroutines-core. See docs/apps.md.
+// The wallet for coroutines. It needs kotlinx-coroutines-core. See docs/guides/apps.md.
 
 package tallyfern
 

@@ -1,4 +1,4 @@
-// The wallet for Swift's concurrency. It has never been compiled. See docs/apps.md.
+// The wallet for Swift's concurrency. It has never been compiled. See docs/guides/apps.md.
 
 import Dispatch
 

@@ -1,4 +1,4 @@
-"""The wallet for asyncio. See docs/apps.md."""
+"""The wallet for asyncio. See docs/guides/apps.md."""
 
 import asyncio
 import atexit

@@ -1,4 +1,4 @@
-//! The wallet for apps, exported through UniFFI. See `docs/apps.md`.
+//! The wallet for apps, exported through UniFFI. See `docs/guides/apps.md`.
 
 mod cancellation;
 mod causes;

@@ -70,7 +70,7 @@ def test_the_python_till_ends_no_sale_on_an_earlier_buyers_payment(
 
 
 def test_each_listing_in_the_guide_is_part_of_an_example() -> None:
-    guide = (ROOT / "docs/apps.md").read_text()
+    guide = (ROOT / "docs/guides/apps.md").read_text()
     for language, name in [("python", "pay.py"), ("kotlin", "Pay.kt")]:
         listings = re.findall(f"```{language}\n(.*?)```", guide, re.DOTALL)
         assert listings

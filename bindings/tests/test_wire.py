@@ -1,4 +1,4 @@
-"""A second client, as far as the vectors go, that follows docs/wire.md and shares no code."""
+"""A second client, as far as the vectors go, written from docs/reference/wire.md alone."""
 
 import hashlib
 import json

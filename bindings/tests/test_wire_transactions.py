@@ -1,4 +1,4 @@
-"""Builds a channel's transactions by docs/wire-transactions.md, and signs them."""
+"""Builds a channel's transactions by docs/reference/wire-transactions.md, and signs them."""
 
 from typing import Any
 

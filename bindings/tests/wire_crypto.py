@@ -1,4 +1,4 @@
-"""The notation of docs/wire.md and docs/wire-transactions.md, on other libraries."""
+"""The notation of wire.md and wire-transactions.md in docs/reference, on other libraries."""
 
 import hashlib
 import hmac

@@ -1,11 +1,11 @@
-"""A postcard codec that takes its types from the text of docs/wire.md."""
+"""A postcard codec that takes its types from the text of docs/reference/wire.md."""
 
 import re
 from io import BytesIO
 from pathlib import Path
 from typing import Any
 
-DOCS = Path(__file__).parents[2] / "docs"
+DOCS = Path(__file__).parents[2] / "docs/reference"
 # A name, or a form with what is inside it: ("list", Type), ("struct", {field: Type}) and so on.
 Type = str | tuple[str, Any]
 

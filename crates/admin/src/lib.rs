@@ -1,4 +1,5 @@
-//! Each node's admin interface, and what operators' tools make of it. `docs/monitoring.md` is the manual.
+//! Each node's admin interface, and what operators' tools make of it.
+//! `docs/operating/monitoring.md` is the manual.
 //!
 //! A node [`serve`]s a [`Status`] over HTTP. An [`Endpoint`] asks one node, and an [`Overview`] asks
 //! a whole network. Nothing is gathered until somebody asks.

@@ -1,4 +1,4 @@
-//! A live web page of a whole network. `docs/monitoring.md` is the manual.
+//! A live web page of a whole network. `docs/operating/monitoring.md` is the manual.
 //!
 //! `cargo test -p tallyfern-dashboard -- --include-ignored` drives the page through failures, and
 //! leaves screenshots in `target/tmp`. It needs `chromium` and `chromedriver`.

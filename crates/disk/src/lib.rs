@@ -1,5 +1,5 @@
 //! What replicas and towers need around fjall: a log that is cheap to sync, and care for a disk that
-//! fails or spoils their data. See `docs/storage.md`.
+//! fails or spoils their data. See `docs/internals/storage.md`.
 
 pub mod aside;
 mod batch;

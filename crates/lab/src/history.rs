@@ -1,4 +1,4 @@
-//! Run histories: what the phones and the chain saw. `docs/scripts.md` gives the format.
+//! Run histories: what the phones and the chain saw. `docs/internals/scripts.md` gives the format.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Write};

@@ -1,4 +1,4 @@
-//! Noise over UDP and TCP, framing and limits. See `docs/links.md`.
+//! Noise over UDP and TCP, framing and limits. See `docs/reference/links.md`.
 //!
 //! A node listens, dials and sends through one [`Switchboard`], and reads its [`Event`]s. It must
 //! answer `Accepted` with a frame, even an empty one, as that frame completes the handshake.

@@ -1,4 +1,4 @@
-//! A key-value state replicated by Raft. See `docs/replication.md`.
+//! A key-value state replicated by Raft. See `docs/internals/replication.md`.
 //!
 //! The owner of a [`Replica`] reads its events. On `Leading` it scans the state and proposes
 //! batches, without waiting between them. On `Committed` it sends what waited for the proposals up

@@ -1,4 +1,4 @@
-//! A wallet that stays online for a business. `docs/business.md` is the manual.
+//! A wallet that stays online for a business. `docs/guides/business.md` is the manual.
 //!
 //! The wallet alone decides whether money has moved: each of a caller's keys gives one of its ids.
 //! The [`Office`] keeps all else, and the [`Daemon`] runs both behind an HTTP interface.

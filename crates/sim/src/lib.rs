@@ -1,5 +1,5 @@
 //! A seeded simulator: the real wallet, relay, replica, tower and chain logic on one thread, in
-//! virtual time. `docs/simulator.md` is the manual.
+//! virtual time. `docs/internals/simulator.md` is the manual.
 
 pub mod cheats;
 mod checks;

@@ -1,4 +1,4 @@
-//! Watchtowers: records, watching and penalties. `docs/towers.md` is the manual.
+//! Watchtowers: records, watching and penalties. `docs/reference/towers.md` is the manual.
 //!
 //! [`Tower`] is all the logic, with no I/O but reads of its [`Store`]. [`run`] drives one on real
 //! sockets and a real disk.

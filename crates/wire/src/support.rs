@@ -1,4 +1,4 @@
-//! The code with which a customer lets support see her wallet. See `docs/support.md`.
+//! The code with which a customer lets support see her wallet. See `docs/operating/support.md`.
 //!
 //! The phone makes it with no coverage, from a secret that only it and its relay can work out. Its
 //! digits are the relay (2), the start of the wallet's key (4), hints (1), a proof (8) and a check (1).

@@ -1,4 +1,4 @@
-//! Bad input for every decoder and state machine. `docs/fuzzing.md` is the manual.
+//! Bad input for every decoder and state machine. `docs/internals/fuzzing.md` is the manual.
 //!
 //! [`decode`] and [`play`] take any bytes, and panic if those show a fault.
 

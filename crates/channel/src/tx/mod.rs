@@ -1,4 +1,4 @@
-//! The Bitcoin transactions of a channel. `docs/transactions.md` draws them.
+//! The Bitcoin transactions of a channel. `docs/reference/transactions.md` draws them.
 
 pub(crate) mod bidding;
 pub(crate) mod coins;

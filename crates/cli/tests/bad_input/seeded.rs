@@ -1,4 +1,4 @@
-//! The fuzz targets on fixed seeds. `docs/fuzzing.md` tells how to replay one.
+//! The fuzz targets on fixed seeds. `docs/internals/fuzzing.md` tells how to replay one.
 
 use std::ops::Range;
 use std::panic::catch_unwind;

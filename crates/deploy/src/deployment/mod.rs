@@ -1,4 +1,4 @@
-//! A network on an operator's own machines. `docs/operating.md` is the manual.
+//! A network on an operator's own machines. `docs/operating/deploy.md` is the manual.
 //!
 //! Its plan is a cluster's, but its secret is random, its directory is signed by a key that is kept
 //! elsewhere, and each host gets a folder with only its own nodes' secrets.

@@ -1,4 +1,5 @@
-//! `tallyfern run`: set a cluster up, play a script on it, drain, and audit. See `docs/lab.md`.
+//! `tallyfern run`: set a cluster up, play a script on it, drain, and audit.
+//! See `docs/internals/lab.md`.
 
 mod causes;
 mod cue;

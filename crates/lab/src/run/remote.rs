@@ -1,4 +1,4 @@
-//! A run on several machines, whose processes a person starts. See `docs/lab.md`.
+//! A run on several machines, whose processes a person starts. See `docs/internals/lab.md`.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

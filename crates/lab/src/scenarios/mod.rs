@@ -1,4 +1,5 @@
-//! Named, seeded scripts, each with figures of its own and targets for them. See `docs/scenarios.md`.
+//! Named, seeded scripts, each with figures of its own and targets for them.
+//! See `docs/internals/scenarios.md`.
 
 mod bad_links;
 mod blackout;

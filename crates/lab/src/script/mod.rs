@@ -1,4 +1,4 @@
-//! Churn scripts: what the world does to a cluster. `docs/scripts.md` gives the format.
+//! Churn scripts: what the world does to a cluster. `docs/internals/scripts.md` gives the format.
 
 mod event;
 pub(crate) mod json;

@@ -1,4 +1,4 @@
-//! A peer written from `docs/links.md` on snow's own primitives, which can break the rules.
+//! A peer written from `docs/reference/links.md` on snow's own primitives, which can break the rules.
 
 use snow::{Builder, TransportState};
 use tallyfern_net::ConnectionId;

@@ -281,7 +281,7 @@ fn a_channel_that_the_lost_phone_had_left_is_not_shown_as_stuck_at_its_dead_rela
     assert!(!wallet.is_restoring());
 }
 
-/// The figures of docs/diary.md. Each is for one payment, as it is made, received and heard of.
+/// The figures of docs/reference/diary.md. Each is for one payment, as it is made, received and heard of.
 #[test]
 fn a_payment_costs_few_bytes_on_the_phones_links_and_at_towers() {
     for (batch, most_bytes) in [(1, 2600), (5, 770), (100, 410)] {

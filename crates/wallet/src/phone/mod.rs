@@ -1,4 +1,4 @@
-//! The wallet for real use: on a disk and a network. See `docs/wallet.md`.
+//! The wallet for real use: on a disk and a network. See `docs/guides/wallet.md`.
 
 mod announcing;
 mod books;

@@ -1,4 +1,4 @@
-//! Finding the payees of numbers, and keeping contacts. See `docs/numbers.md`.
+//! Finding the payees of numbers, and keeping contacts. See `docs/guides/numbers.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! A sale with both phones offline. The payee calls [`Phone::accept`]. See `docs/notes.md`.
+//! A sale with both phones offline. The payee calls [`Phone::accept`]. See `docs/guides/notes.md`.
 
 use tallyfern_wire::Amount;
 use tallyfern_wire::purse::SealedTender;

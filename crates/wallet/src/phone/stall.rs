@@ -1,4 +1,4 @@
-//! A sale with little coverage: cancelling, tickets and accepting. See `docs/stall.md`.
+//! A sale with little coverage: cancelling, tickets and accepting. See `docs/guides/stall.md`.
 
 use std::time::Duration;
 

@@ -42,7 +42,7 @@ fn filler(format: &Format, types: &Registry) -> Vec<u8> {
         Format::Option(item) | Format::Seq(item) => [vec![1], filler(item, types)].concat(),
         Format::Tuple(items) => items.iter().flat_map(|item| filler(item, types)).collect(),
         Format::TupleArray { content, size } => filler(content, types).repeat(*size),
-        other => panic!("docs/wire.md has no encoding for {other:?}"),
+        other => panic!("docs/reference/wire.md has no encoding for {other:?}"),
     }
 }
 
@@ -64,7 +64,7 @@ fn samples(name: &str, types: &Registry) -> Vec<Vec<u8>> {
         ContainerFormat::Enum(variants) => variants.iter().map(variant).collect(),
         ContainerFormat::Struct(fields) => vec![named(fields)],
         ContainerFormat::NewTypeStruct(field) => vec![filler(field, types)],
-        other => panic!("docs/wire.md has no encoding for {other:?}"),
+        other => panic!("docs/reference/wire.md has no encoding for {other:?}"),
     }
 }
 
@@ -105,7 +105,7 @@ fn every_message_is_encoded_as_published_and_is_named_on_the_page() {
             _ => Vec::new(),
         };
         for name in names {
-            assert!(page.contains(&name.to_lowercase()), "docs/wire.md does not describe {name}");
+            assert!(page.contains(&name.to_lowercase()), "wire.md does not describe {name}");
         }
     }
 }

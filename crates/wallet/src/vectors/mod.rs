@@ -1,4 +1,4 @@
-//! Makes the test vectors of `docs/wire.md` again, and compares them with the published ones.
+//! Makes the test vectors of `docs/reference/wire.md` again, and compares them with the published ones.
 
 mod messages;
 pub(crate) mod story;
@@ -7,7 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 fn doc(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs").join(name)
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/reference").join(name)
 }
 
 fn assert_published(name: &str, made: &str) {
@@ -20,7 +20,7 @@ fn assert_published(name: &str, made: &str) {
     let change = made.lines().find(|line| !published.contains(line));
     assert!(
         made.lines().eq(published.lines()),
-        "the wire protocol has changed: {change:?}\nDescribe that in docs/wire.md, then run \
+        "the wire protocol has changed: {change:?}\nDescribe that in wire.md, then run \
          `UPDATE_VECTORS=1 cargo test -p tallyfern-wallet vectors && .ci/bindings`."
     );
 }

@@ -1,4 +1,4 @@
-//! The relay's own books. `docs/money.md` says what each line means.
+//! The relay's own books. `docs/operating/money.md` says what each line means.
 //!
 //! Each event is entered twice: as a flow, and in what the relay holds. It holds its coins, its
 //! share of each channel with that channel's [`Account`], and what each payment has yet to clear.

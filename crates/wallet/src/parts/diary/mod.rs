@@ -2,7 +2,7 @@
 //!
 //! The handler `note_changes` turns the wallet's changes into entries, the `writer` makes pages of them, and
 //! the `courier` gets those stored. After a restore the `reader` gathers pages into a `reading`, and
-//! the handler `take_diary` takes that into the wallet. See `docs/diary.md`.
+//! the handler `take_diary` takes that into the wallet. See `docs/reference/diary.md`.
 
 pub(crate) mod assurance;
 mod bounds;
