@@ -26,14 +26,14 @@ In each, 640 cases are P11's payer on a narrow link, and 114 to 158 are P9's dea
 
 ## Seeds
 
-On a12b3be2, after which only the chain's client changed, which the simulator does not use. [Figures](../docs/figures.md#simulated-runs) has them: 4 of 100,000 plain seeds fail, 805 of 5,000 slow ones, and 17 of 8,000
+On a12b3be2, after which only the chain's client changed, which the simulator does not use. `docs/figures.md` had them: 4 of 100,000 plain seeds fail, 805 of 5,000 slow ones, and 17 of 8,000
 with a cheat. Those four fail on 0.6.1 too, and so do 805 of the same slow seeds.
 
 ## Against 0.4.0
 
 Three runs of each commit in turn, on a 32-core virtual machine that ran nothing else. The wait for its host's CPUs was 4 to 17 s a turn. Every audit was clean. [1570](1570-last-runs-of-0.6.1.md) compares a storm.
 
-| [a steady network](../docs/figures.md#a-steady-network) | 79b0479 | 3c60d36c |
+| a steady network | 79b0479 | 3c60d36c |
 | --- | --- | --- |
 | Wake to paid p50, ms | 1,040; 1,022; 1,020 | 1,344; 1,347; 1,339 |
 | Wake to paid p99, ms | 1,108; 1,091; 1,081 | 1,401; 1,403; 1,428 |

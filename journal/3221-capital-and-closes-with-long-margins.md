@@ -1,7 +1,7 @@
 # Capital and closes with long margins and notes
 
 A lock now lasts 1,170 blocks longer, and purses lock money for days. We feared that relays would need more funds, and close more channels.
-[Liquidity](../docs/operating/liquidity.md#figures) has the figures: capital is within 8% of 0.6.2's in every scenario, and none has a close.
+`docs/liquidity.md` at 3e7233da has the figures: capital is within 8% of 0.6.2's in every scenario, and none has a close.
 
 Trunks and room are locked only from a release to its verdict, however far the expiry is. An unspent note is its buyer's money.
 Only `one-way-steady` tests notes hard, with 6,043 sales. The other two `one-way` runs had under 200, as few phones wake, and the rest had purses and at most one sale.

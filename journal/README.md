@@ -1,7 +1,7 @@
 # The journal
 
 Each file records a design decision or a bug, with the options that were tried and what they measured. An entry tells what was true when it was written.
-The [manual](../README.md#documentation) tells what is true now. These are the key decisions.
+The [manual](../docs/README.md) tells what is true now. These are the key decisions.
 
 ## Channels and payments
 

@@ -1,5 +1,5 @@
 //! The registrar: the operator's register of numbers and passes.
-//! See `docs/guides/numbers.md` and `docs/operating/passes.md`.
+//! See `docs/operating/registrar.md`.
 //!
 //! The operator's systems write the [`Book`] over HTTP, and phones ask for numbers on a link of
 //! their own. No relay takes part, so none can change an answer or keep an old one.

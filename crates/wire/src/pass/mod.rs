@@ -1,4 +1,4 @@
-//! Passes: who may have a channel, and within which limits. See `docs/operating/passes.md`.
+//! Passes: who may have a channel, and within which limits. See `docs/operating/registrar.md`.
 
 mod id;
 mod link;
