@@ -31,16 +31,17 @@ cuts() {
     strace -o trace -e trace=fsync,fdatasync,pwrite64 "$program" wallet "$1" --wallet "$2" "${@:3}" >/dev/null
     awk -F'(' '$1 == "fsync" && ++syncs >= 4 { print "fsync-" syncs }
         $1 == "pwrite64" && ++writes && last == "fdatasync" && syncs >= 4 { print "pwrite64-" writes }
-        { last = $1 }' trace | sed -n 1,8p
+        { last = $1 }' trace
 }
 
 until grep -q Ready. up.log; do sleep 0.3; done
 wallet new payer --relay 0 >/dev/null
 wallet new shop --relay 1 >/dev/null
 shop=$(wallet invoice shop)
-payer_cuts=$(cuts pay payer "$shop" 500 --id 1 --expiry 3000)
+payer_cuts=$(cuts pay payer "$shop" 500 --id 1 --expiry 3000 | sed -n 1,8p)
 sleep 2
-payee_cuts=$(cuts sync shop)
+# A payee's first turn changes no channel, and these must reach past its reveal.
+payee_cuts=$(cuts sync shop | sed -n 3,10p)
 
 making=()
 for cut in $payee_cuts; do

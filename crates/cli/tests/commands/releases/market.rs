@@ -4,12 +4,13 @@ use std::net::TcpListener;
 use std::path::Path;
 
 use serde_json::{Value, json};
+use tallyfern_net::own_loopback;
 use tallyfern_wire::channel::ChannelKind;
 
 use super::{assert_wallets_show_the_same, extract, renew_marks};
 use crate::business::rig::Daemon;
 use crate::month::{assert_nothing_is_lost_or_won, total};
-use crate::rig::{MARKS, Shell, eventually, take_turn};
+use crate::rig::{MARKS, Shell, eventually, new_id, take_turn};
 
 /// Every file is as the release left it, addresses too. Its nodes are stopped when it is dropped.
 struct Market {
@@ -24,7 +25,7 @@ impl Market {
         let shell = extract(&folder.join(format!("{name}.tar.xz")));
         renew_marks(&shell.path(MARKS));
         let hosts = shell.read("hosts.txt");
-        let _turn = take_turn(hosts.lines().next().unwrap());
+        let _turn = take_turn(hosts.split_whitespace().next().unwrap());
         Self { shell, _turn }
     }
 }
@@ -81,7 +82,10 @@ fn the_lost_phones_ids_come_back_from_its_diary(shell: &Shell) {
 }
 
 fn the_market_goes_on(name: &str) {
-    let shell = &Market::unpack(name).shell;
+    its_day_ends(&Market::unpack(name).shell);
+}
+
+fn its_day_ends(shell: &Shell) {
     assert_wallets_show_the_same(shell, false);
     shell.ok("deploy apply");
     let books = shell.read("books");
@@ -98,6 +102,48 @@ fn the_market_goes_on(name: &str) {
     for name in ["buyer", "trader", "firm", "worker"] {
         assert_eq!(shell.transfers(name), [("deposited".into(), 1_000_000)], "{name}");
     }
+}
+
+fn numbers_contacts_and_passes_hold(shell: &Shell) {
+    // The registrar is still down, so these are what the phones and the relays have kept.
+    shell.ok("wallet pay -w buyer 523456 11 --offline");
+    let contacts = shell.json("wallet contact list -w found");
+    assert!(matches!(&contacts[..], [it] if it["name"] == "Amina Otieno"), "{contacts:?}");
+    let pay =
+        |name, amount| format!("wallet pay -w {name} {} {amount} --wait 90", code(shell, "worker"));
+    shell.fails(&pay("barred", 5), 1, "has suspended this wallet");
+    shell.fails(&pay("found", 401), 1, "limit for a day");
+
+    let mut registrar = shell.start(&format!("registrar serve --http {}:0", own_loopback()));
+    registrar.read_until("Serving on ");
+    shell.ok("wallet pay -w found 0712345678 400 --name 'Amina Otieno' --wait 90");
+    let barred = code(shell, "barred");
+    assert!(shell.ok(&format!("registrar pass {barred}")).contains(r#""is_suspended":true"#));
+    shell.ok(&format!("registrar reinstate {barred}"));
+    eventually(|| shell.feed(&format!("{} {}", pay("barred", 6), new_id()), ""));
+}
+
+fn the_hoarder_gives_its_notes_back_and_pays(shell: &Shell) {
+    shell.ok("wallet purse -w hoarder --keep 0 --wait 90");
+    shell.ok(&format!("wallet pay -w hoarder {} 777 --wait 90", code(shell, "buyer")));
+    shell.sync_until("buyer", |_| shell.payments("buyer").iter().any(|it| it["amount"] == 777));
+    shell.sync_until("hoarder", |_| shell.statuses("hoarder").iter().any(|it| it == "delivered"));
+}
+
+fn a_market_with_passes_goes_on(name: &str, replicas: usize) {
+    let shell = &Market::unpack(name).shell;
+    assert!(shell.directory().relays.iter().all(|it| it.addresses.len() == replicas));
+    assert!(shell.channel("sleeper").live_states().any(|it| it.is_blank));
+    let pieces = "SELECT count(*) FROM parts WHERE name LIKE 'account %'";
+    let hoarder = rusqlite::Connection::open(shell.wallet_file("hoarder")).unwrap();
+    assert!(hoarder.query_row(pieces, [], |row| row.get::<_, u32>(0)).unwrap() > 1);
+    drop(hoarder);
+
+    its_day_ends(shell);
+    shell.sync_until("sleeper", |it| it["spendable"] == 1_000_450);
+    assert_eq!(shell.transfers("sleeper"), [("deposited".into(), 1_000_000)]);
+    numbers_contacts_and_passes_hold(shell);
+    the_hoarder_gives_its_notes_back_and_pays(shell);
 }
 
 #[test]
@@ -122,14 +168,21 @@ fn a_market_that_lost_power_under_0_8_0_goes_on() {
 }
 
 #[test]
+fn a_market_that_0_9_0_stopped_goes_on() {
+    a_market_with_passes_goes_on("0.9.0-stopped", 3);
+}
+
+#[test]
+fn a_market_that_lost_power_under_0_9_0_goes_on() {
+    a_market_with_passes_goes_on("0.9.0-power-cut", 4);
+}
+
+#[test]
 fn a_prepaid_channel_of_0_8_0_gives_its_notes_back_and_pays() {
     let shell = &Market::unpack("0.8.0-power-cut").shell;
     assert_eq!(shell.channel("hoarder").terms().kind, ChannelKind::PrepaidPhone);
     shell.ok("deploy apply");
-    shell.ok("wallet purse -w hoarder --keep 0 --wait 90");
-    shell.ok(&format!("wallet pay -w hoarder {} 777 --wait 90", code(shell, "buyer")));
-    shell.sync_until("buyer", |_| shell.payments("buyer").iter().any(|it| it["amount"] == 777));
-    shell.sync_until("hoarder", |_| shell.statuses("hoarder").iter().any(|it| it == "delivered"));
+    the_hoarder_gives_its_notes_back_and_pays(shell);
 }
 
 #[test]
