@@ -165,10 +165,13 @@ impl Overview {
 
 impl Report {
     async fn ask((node, endpoint): &(String, Endpoint)) -> Self {
-        let answer = endpoint.status().await;
+        Self::of(node, endpoint.status().await)
+    }
+
+    pub(crate) fn of(node: &str, answer: anyhow::Result<Status>) -> Self {
         let error = answer.as_ref().err().map(|error| format!("{error:#}"));
         Self {
-            node: node.clone(),
+            node: node.into(),
             host: None,
             has_refused: answer.as_ref().is_err_and(|error| error.is::<Refusal>()),
             status: answer.ok(),

@@ -26,21 +26,6 @@ impl Overview {
         Quorum(self.replicated().find(|it| it.0 == family).map_or(&[], |it| it.1))
     }
 
-    fn why_not_recover(&self, family: &str) -> Vec<String> {
-        let quorum = self.quorum_of(family);
-        let has_waited =
-            |it: &&Report| it.status.as_ref().is_some_and(|it| it.uptime_ms >= SURE_AFTER_MS);
-        let is_stuck = quorum.lost_stores().is_some_and(|(lost, _)| lost.iter().all(has_waited));
-        // A leader that has just lost its followers still calls itself one.
-        let sound =
-            quorum.0.iter().filter(|it| it.membership().is_some_and(|it| !it.is_recovering));
-        if is_stuck || (quorum.leader().is_some() && 2 * sound.count() > quorum.0.len()) {
-            return Vec::new();
-        }
-        let problems = quorum.0.iter().flat_map(Report::problems);
-        problems.chain([format!("{family} has no leader")]).collect()
-    }
-
     fn describe_loss(&self, family: &str, last: &Report) -> String {
         let (node, end) = (&last.node, last.status.as_ref().map_or(0, |it| it.height()));
         let heights = self.reports().filter_map(|it| Some(it.status.as_ref()?.height()));
@@ -60,6 +45,20 @@ impl Overview {
     }
 }
 
+/// Empty once `family` either serves, or surely has only one store.
+fn why_not_recover(quorum: Quorum, family: &str) -> Vec<String> {
+    let has_waited =
+        |it: &&Report| it.status.as_ref().is_some_and(|it| it.uptime_ms >= SURE_AFTER_MS);
+    let is_stuck = quorum.lost_stores().is_some_and(|(lost, _)| lost.iter().all(has_waited));
+    // A leader that has just lost its followers still calls itself one.
+    let sound = quorum.0.iter().filter(|it| it.membership().is_some_and(|it| !it.is_recovering));
+    if is_stuck || (quorum.leader().is_some() && 2 * sound.count() > quorum.0.len()) {
+        return Vec::new();
+    }
+    let problems = quorum.0.iter().flat_map(Report::problems);
+    problems.chain([format!("{family} has no leader")]).collect()
+}
+
 impl Network {
     /// `go_on` gets what the last store may lack, and the name of a replica that has lost its own.
     /// It is not called if `family` serves without that.
@@ -69,7 +68,8 @@ impl Network {
         patience: Duration,
         go_on: impl FnOnce(String, &str) -> Result<()>,
     ) -> Result<bool> {
-        let overview = (self.wait_until(patience, |it| it.why_not_recover(family)).await).with_context(|| {
+        let doubts = |it: &Overview| why_not_recover(it.quorum_of(family), family);
+        let overview = (self.wait_until(patience, doubts).await).with_context(|| {
             format!("nothing was changed, as it takes all replicas of {family} running, and only one with a store")
         })?;
         let Some((lost, last)) = overview.quorum_of(family).lost_stores() else { return Ok(false) };
@@ -87,5 +87,44 @@ impl Network {
             bail!("{halt}; `tallyfern status` says what is left to do");
         }
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anyhow::anyhow;
+    use serde_json::json;
+
+    use super::*;
+    use crate::{Disk, Membership};
+
+    fn replica(height: u32, uptime_ms: u64, own: Membership) -> Report {
+        let status = json!({
+            "version": "", "run": 0, "uptime_ms": uptime_ms, "disk": Disk::default(), "role": "chain",
+            "height": height, "mempool_txs": 0, "fee_rate": 0, "replica": own,
+        });
+        Report::of("chain", Ok(serde_json::from_value(status).unwrap()))
+    }
+
+    #[test]
+    fn a_leader_that_has_yet_to_miss_its_followers_is_not_taken_to_serve() {
+        let sound = Membership { replicas: 3, is_ready: true, ..Membership::default() };
+        let leader = replica(70, 60_000, Membership { replicas_in_step: Some(3), ..sound });
+        let follower = replica(70, 60_000, sound);
+        let empty = Membership { is_ready: false, is_recovering: true, ..sound };
+        let (starting, waiting) = (replica(0, 100, empty), replica(0, SURE_AFTER_MS, empty));
+        let silent = Report::of("chain", Err(anyhow!("connection refused")));
+        // `None` while it must wait, and then whether there is a loss to go on from.
+        let verdict = |others: [&Report; 2]| {
+            let replicas = [&leader, others[0], others[1]].map(Report::clone);
+            let quorum = Quorum(&replicas);
+            why_not_recover(quorum, "chain").is_empty().then(|| quorum.lost_stores().is_some())
+        };
+        assert_eq!(verdict([&silent, &silent]), None);
+        assert_eq!(verdict([&starting, &silent]), None);
+        assert_eq!(verdict([&starting, &starting]), None);
+        assert_eq!(verdict([&waiting, &waiting]), Some(true));
+        assert_eq!(verdict([&follower, &starting]), Some(false));
+        assert_eq!(verdict([&follower, &silent]), Some(false));
     }
 }
