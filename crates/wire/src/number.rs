@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::text::numeral;
+use crate::text::{ascii_digit, numeral};
 
 const TILL_DIGITS: RangeInclusive<usize> = 5..=7;
 /// With the country's code, as in E.164.
@@ -15,8 +15,6 @@ const PHONE_DIGITS: RangeInclusive<usize> = 8..=15;
 const FIRST_PHONE: u64 = 10_u64.pow(*TILL_DIGITS.end() as u32);
 const MAX_TEXT_BYTES: usize = 120;
 const SEPARATORS: &str = "-‐‑‒–—−.()";
-/// Of the Latin, Arabic, Persian, Devanagari, Bengali, Thai, Burmese, Khmer and full-width digits.
-const ZEROS: [char; 9] = ['0', '٠', '۰', '०', '০', '๐', '၀', '០', '０'];
 
 /// A phone's, with its country's code, or a till's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,11 +69,6 @@ impl fmt::Display for Number {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}{}", if self.0 < FIRST_PHONE { "" } else { "+" }, self.0)
     }
-}
-
-fn ascii_digit(character: char) -> Option<char> {
-    let value = |zero: &char| u32::from(character).checked_sub((*zero).into());
-    ZEROS.iter().find_map(|zero| char::from_digit(value(zero)?, 10))
 }
 
 /// Whether it starts with a plus, and its digits.

@@ -11,7 +11,7 @@ use serde::Serialize;
 use unicode_normalization::UnicodeNormalization;
 
 use crate::crypto::{DhKey, DhPublic};
-use crate::text::squeezed;
+use crate::text::{ascii_digit, visible};
 use crate::{PhoneId, RelayId};
 
 const DIGITS: usize = 16;
@@ -128,24 +128,37 @@ impl fmt::Display for SupportCode {
     }
 }
 
-/// Spaces and punctuation do not count, and letters that look like 0 or 1 are read as those.
+/// `None` unless all of `word` is digits, or letters that look like 0 or 1.
+fn digits_of(word: &str) -> Option<String> {
+    let digit = |character: char| match character.to_ascii_lowercase() {
+        'o' => Some('0'),
+        'i' | 'l' => Some('1'),
+        other => ascii_digit(other),
+    };
+    word.chars().map(digit).collect()
+}
+
+/// Spaces and punctuation do not count, and words may stand before and after the code.
 impl FromStr for SupportCode {
     type Err = NotASupportCode;
 
     fn from_str(text: &str) -> Result<Self, NotASupportCode> {
-        let plain = squeezed(&String::from_iter(text.chars().take(MAX_TEXT_BYTES).nfkc()));
-        let digits = plain.replace(|it: char| !it.is_alphanumeric(), "");
-        let digits = digits.replace('o', "0").replace(['i', 'l'], "1");
-        let is_shaped = digits.len() == DIGITS && digits.bytes().all(|it| it.is_ascii_digit());
-        if !is_shaped || text.len() > MAX_TEXT_BYTES {
+        if text.len() > MAX_TEXT_BYTES {
             return Err(NotASupportCode::Shape);
         }
+        let plain = String::from_iter(visible(text).nfkc());
+        let words = Vec::from_iter(plain.split(|it: char| !it.is_alphanumeric()).map(digits_of));
+        let runs = words.split(Option::is_none);
+        let runs = runs.map(|run| String::from_iter(run.iter().flatten().map(String::as_str)));
+        let [digits] = &Vec::from_iter(runs.filter(|it| it.len() == DIGITS))[..] else {
+            return Err(NotASupportCode::Shape);
+        };
         let read = || {
             let (relay, key_start) = (digits[..2].parse().ok()?, digits[2..6].parse().ok()?);
             let (hints, proof) = (digits[6..7].parse().ok()?, digits[7..15].parse().ok()?);
             let code = Self { relay, key_start, hints, proof };
             let is_sound = key_start < 1 << KEY_BITS && hints <= Hints::READ_ONLY;
-            (is_sound && code.digits() == digits).then_some(code)
+            (is_sound && code.digits() == *digits).then_some(code)
         };
         read().ok_or(NotASupportCode::Check)
     }
@@ -197,6 +210,30 @@ mod tests {
         }
         for typed in ["", &text[1..], "3f9a-07c2-55e1-b0d4", &"é".repeat(8)] {
             assert_eq!(typed.parse::<SupportCode>(), Err(NotASupportCode::Shape));
+        }
+    }
+
+    #[test]
+    fn a_code_is_found_among_words_and_in_other_digits_but_is_never_guessed() {
+        let (code, text) = (code(Hints::default()), code(Hints::default()).to_string());
+        let in_digits_from = |zero: char| {
+            let digit = |it: char| char::from_u32(u32::from(zero) + it.to_digit(10)?);
+            String::from_iter(text.chars().map(|it| digit(it).unwrap_or(it)))
+        };
+        for typed in [
+            format!("code:{text}"),
+            format!("\u{feff}Support code: “{text}”. Thanks!\r\n"),
+            format!("[10:42, 1/10/2027] Bob Otieno: {text}"),
+            format!(r#"{{"kind":"support_code","code":"{text}"}}"#),
+            format!("الرمز: \u{200f}{}", in_digits_from('٠')),
+            in_digits_from('۰'),
+            in_digits_from('०'),
+        ] {
+            assert_eq!(typed.parse(), Ok(code), "{typed}");
+        }
+        let twice = format!("{text} or {text}");
+        for typed in [twice, format!("{text}7"), text.replacen('-', " or ", 1)] {
+            assert_eq!(typed.parse::<SupportCode>(), Err(NotASupportCode::Shape), "{typed}");
         }
     }
 }

@@ -10,6 +10,9 @@ const MAX_CODE_CHARACTERS: usize = 1023;
 /// No word of a sentence begins as a code does and is this long.
 const MAX_WORD_CHARACTERS: usize = 20;
 
+/// Of the Latin, Arabic, Persian, Devanagari, Bengali, Thai, Burmese, Khmer and full-width digits.
+const ZEROS: [char; 9] = ['0', '٠', '۰', '०', '০', '๐', '၀', '០', '０'];
+
 /// What follows it is shown backwards, digits too.
 const RIGHT_TO_LEFT_OVERRIDE: char = '\u{202e}';
 
@@ -27,6 +30,11 @@ fn marks_direction(character: char) -> bool {
 
 pub fn visible(text: &str) -> String {
     text.replace(|it| has_no_width(it) || marks_direction(it), "")
+}
+
+pub fn ascii_digit(character: char) -> Option<char> {
+    let value = |zero: &char| u32::from(character).checked_sub((*zero).into());
+    ZEROS.iter().find_map(|zero| char::from_digit(value(zero)?, 10))
 }
 
 /// Trimmed. Marks that can show its digits in another order stay, so that it is not read.

@@ -25,7 +25,7 @@ pub struct Options {
 }
 
 pub fn run(Options { code, target, json }: &Options) -> anyhow::Result<ExitCode> {
-    let (code, network): (SupportCode, _) = (code.concat().parse()?, target.network()?);
+    let (code, network): (SupportCode, _) = (code.join(" ").parse()?, target.network()?);
     let case = block_on(async { Ok(network.find_customer(code).await) })?;
     say(if *json { serde_json::to_string(&case)? } else { page(case.explain()) })?;
     Ok(match case.finding {
