@@ -3,6 +3,7 @@
 use tallyfern_wallet::phone::{AddressError, BackupError, CodeError, Error, Problem, WordsError};
 use tallyfern_wallet::{AcceptError, FundsError, HandoverError, PayError, PurseError};
 use tallyfern_wire::invoice::InvoiceError;
+use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::request::RequestError;
 
 /// A call that fails has changed nothing, unless it fails with `Storage` or `Keystore`. A `sync`
@@ -107,6 +108,7 @@ impl From<Error> for WalletError {
                 Self::TooLittleMoney
             }
             Error::Purse(PurseError::Made(_)) => Self::IdTaken,
+            Error::Purse(PurseError::Pass(Rejection::Suspended)) => Self::NotReady,
             Error::Purse(_) => Self::BadInput,
             Error::Backup(BackupError::Restoring) => Self::NotReady,
             Error::Backup(_) => Self::BadInput,

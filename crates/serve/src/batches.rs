@@ -5,6 +5,7 @@
 
 mod doubts;
 mod listing;
+mod pass;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -69,6 +70,8 @@ pub struct Wishes {
     pub resend: bool,
     /// Only check it.
     pub dry_run: bool,
+    /// The relay has just said what the wallet has paid within the last day.
+    pub is_pass_fresh: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -282,6 +285,9 @@ fn obstacle(
     if latest % SENDINGS == SENDINGS - 1 {
         return Ok(Some(format!("it has been sent {SENDINGS} times")));
     }
+    if let Some(cause) = pass::obstacle(phone.wallet(), row.terms.amount) {
+        return Ok(Some(cause));
+    }
     match phone.check_purchases(&[row.terms.clone().order(latest + 1, expiry)]) {
         Err(Error::Sale(cause)) => Ok(Some(cause.to_string())),
         checked => Ok(checked.map(|()| None)?),
@@ -335,6 +341,9 @@ pub fn put(
             }
         };
         phone.check_purchases(&[order(id)])?;
+        if let Some(cause) = pass::obstacle(phone.wallet(), row.terms.amount) {
+            return Err(Refusal::new(Code::OverLimit, cause));
+        }
         let voucher = voucher(kept);
         token.check_payment(voucher.total).map(|()| Some((order(id), voucher)))
     };
@@ -345,6 +354,7 @@ pub fn put(
     let count = orders.len();
     doubts::check((office, phone), (&kept, &before), &orders, wishes)?;
     phone.check_rows(&orders)?;
+    pass::check(phone.wallet(), &orders, wishes.is_pass_fresh)?;
     if wishes.dry_run {
         let total: Units = vouchers.iter().map(|it| Units(it.total)).sum();
         return token.check_charge(office, total.0, Time::now()).map(|()| (before, count));
@@ -365,6 +375,20 @@ pub fn put(
     })?;
     phone.queue_rows(id, orders)?;
     Ok(phone.store_order().map(|()| (before, count))?)
+}
+
+/// If every row of that batch has been sent, its repeat has the same payees, whoever has their
+/// numbers now. Not for a repeat that may resend a row, which must ask the registrar.
+pub fn recall_payees(
+    office: &Office,
+    store: &Store,
+    key: &Key,
+    payees: &mut Payees,
+) -> Result<(), Refusal> {
+    let Some(kept) = office.get::<Kept>(key)? else { return Ok(()) };
+    let rows = kept.report(store, key.clone(), false)?.rows;
+    let ids: Option<Vec<_>> = rows.iter().map(|it| it.id).collect();
+    Ok(ids.into_iter().flatten().try_for_each(|id| payees.recall_payment(store, id))?)
 }
 
 pub fn get(office: &Office, store: &Store, key: &Key) -> Result<Batch, Refusal> {

@@ -155,6 +155,7 @@ impl From<Error> for Refusal {
                 Code::TooLittleMoney
             }
             Error::Purse(PurseError::Made(_)) => Code::KeyTaken,
+            Error::Purse(PurseError::Pass(_)) => Code::OverLimit,
             Error::Purse(_) => Code::Invalid,
             Error::Lookup(cause) if cause.may_pass() => Code::NotReady,
             Error::Lookup(_) => Code::Invalid,

@@ -89,7 +89,7 @@ impl Seat {
         &mut self,
         budget: Duration,
         on_event: impl FnMut(Event),
-    ) -> Box<dyn Fn(&Phone) -> bool> {
+    ) -> Box<dyn Fn(&Phone) -> bool + Send> {
         let redials = self.shared.redials.clone();
         let before = redials.load(Ordering::Relaxed);
         let since = move || redials.load(Ordering::Relaxed) - before;
@@ -100,6 +100,15 @@ impl Seat {
             self.phone_mut().go_offline().await;
         }
         Box::new(move |phone| since() > 1 || (since() == 1 && phone.is_up_to_date()))
+    }
+
+    /// A relay says what the wallet has paid only when a link begins. Gives whether it has said so anew.
+    pub async fn renew_pass(&mut self) -> bool {
+        if self.phone().wallet().pass().is_none() || self.phone().relay_outage().is_some() {
+            return false;
+        }
+        let is_renewed = self.renew_link(Self::LONGEST_CALL, drop).await;
+        self.run_until(Self::LONGEST_CALL, drop, is_renewed).await
     }
 
     /// As [`Phone::run_until`], while the daemon does the running.

@@ -180,15 +180,20 @@ pub async fn pay(mut online: Online<'_>, text: &str, options: &Options) -> anyho
     let stated = Stated { mark: decimal_mark, total: printer.worth_if_any(&options.total)? };
     let numbers = sheet::numbers(&text)?;
     let mut payees = online.phone.store().payees(numbers.iter().map(String::as_str))?;
+    if payees.has_numbers() && !resend && Office::exists(online.phone.store()) {
+        let store = online.phone.store();
+        batches::recall_payees(&Office::open_to_read(store)?, store, batch, &mut payees)?;
+    }
     super::numbers::look_up(&mut online, &mut payees, &options.budget).await?;
     let reading = spawn_blocking(move || sheet::read(&text, currency.as_ref(), stated, &payees));
     let rows = online.phone.meanwhile(reading).await?.inspect_err(list_faults)?;
     let life = options.collect_within.map_or(Life::Usual, Life::CollectWithin);
-    let wishes = Wishes { expiry: life.on(online.phone.directory())?.expiry(), resend, dry_run };
+    let expiry = life.on(online.phone.directory())?.expiry();
     online.hush();
     if !dry_run {
         online.catch_up().await?;
     }
+    let wishes = Wishes { expiry, resend, dry_run, is_pass_fresh: online.renew_pass().await? };
     let office = Office::open(online.phone.store())?;
     let put = batches::put(&office, &mut online.phone, &Token::owner(), batch, &rows, wishes);
     let (before, new) = put.inspect_err(list_faults)?;

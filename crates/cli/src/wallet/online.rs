@@ -159,6 +159,18 @@ impl<'a> Online<'a> {
         self.refuse_read_only()
     }
 
+    /// As [`Seat::renew_pass`]. A wallet that no daemon serves does so only if it is online.
+    pub async fn renew_pass(&mut self) -> anyhow::Result<bool> {
+        match &mut self.phone {
+            Held::Shared(seat) => Ok(seat.renew_pass().await),
+            Held::Alone(phone) if phone.wallet().pass().is_some() && is_synced(phone) => {
+                phone.go_offline().await;
+                self.catch_up().await.map(|()| is_synced(&self.phone))
+            }
+            Held::Alone(_) => Ok(false),
+        }
+    }
+
     /// Says which relays a restore has gone on without. Tells whether there are any.
     pub fn name_ended_relays(&self) -> bool {
         let relays = self.phone.wallet().unanswered_ended_relays();

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use anyhow::{anyhow, ensure};
+use anyhow::{anyhow, bail, ensure};
 use clap::{Args, value_parser};
 use serde::Serialize;
 use tallyfern_wallet::phone::{Phone, Qr};
@@ -232,11 +232,11 @@ impl Purse {
         })?;
         let is_full =
             |it: &PurseSummary| it.payee == payee && it.notes.iter().sum::<Amount>() == wish.amount;
-        ensure!(
-            wish.amount == 0 || online.phone.wallet().purses().iter().any(is_full),
-            "the purse is not full. Each sync tries again."
-        );
-        Ok(())
+        if wish.amount == 0 || online.phone.wallet().purses().iter().any(is_full) {
+            return Ok(());
+        }
+        online.phone.wallet().check_pass_for_purse(wish.amount)?;
+        bail!("the purse is not full. Each sync tries again.")
     }
 }
 

@@ -18,18 +18,24 @@ use super::extract::Path;
 use crate::desk::Desk;
 use crate::tokens::Right::{Read, Spend};
 use crate::tokens::Token;
-use crate::{Key, Refusal, Time, payments};
+use crate::{Key, Refusal, Time, batches, payments};
 
 pub fn routes() -> OpenApiRouter<Desk> {
     (OpenApiRouter::new().routes(routes!(get_number)).routes(routes!(list_contacts)))
         .routes(routes!(put_contact, delete_contact))
 }
 
-/// Finds the payees of those `texts` that are numbers. `key` is that of a payment that may be a repeat.
+/// What a call may repeat, and so need not look up.
+pub(super) enum Earlier {
+    Payment(Key),
+    Batch(Key),
+}
+
+/// Finds the payees of those `texts` that are numbers.
 pub(super) async fn look_up(
     desk: &Desk,
     mut texts: Vec<String>,
-    key: Option<Key>,
+    earlier: Option<Earlier>,
 ) -> Result<Arc<Payees>, Refusal> {
     texts.retain(|it| Number::is_meant_by(it));
     if texts.is_empty() {
@@ -37,7 +43,13 @@ pub(super) async fn look_up(
     }
     let known = desk.read(move |office, store| {
         let mut payees = store.payees(texts.iter().map(String::as_str))?;
-        key.map(|key| payees.recall_payment(store, payments::id(office, &key))).transpose()?;
+        match earlier {
+            Some(Earlier::Payment(key)) => {
+                payees.recall_payment(store, payments::id(office, &key))?
+            }
+            Some(Earlier::Batch(key)) => batches::recall_payees(office, store, &key, &mut payees)?,
+            None => {}
+        }
         Ok(payees)
     });
     let mut payees = known.await?;

@@ -15,7 +15,7 @@ use utoipa_axum::routes;
 
 use super::extract::{BATCH_BODY_BYTES, Body, Keyed, Path, Patience, Query, Wait, read_body};
 use super::made;
-use super::numbers::look_up;
+use super::numbers::{Earlier, look_up};
 use crate::batches::{self, Batch, Batches, Row, Wishes};
 use crate::desk::Desk;
 use crate::payments::{self, NewPayment, Payment, Status, Terms, lifetime};
@@ -103,7 +103,7 @@ async fn put_payment(
     Body(new): Body<NewPayment>,
 ) -> Result<(StatusCode, Json<Payment>), Refusal> {
     token.needs_any(&[Spend])?;
-    let payees = look_up(&desk, vec![new.to.clone()], Some(key.clone())).await?;
+    let payees = look_up(&desk, vec![new.to.clone()], Some(Earlier::Payment(key.clone()))).await?;
     let (terms, its_key) = (new.read(&payees, desk.outline().directory())?, key.clone());
     let put =
         desk.with_phone(move |office, phone| payments::put(office, phone, &token, its_key, terms));
@@ -184,7 +184,7 @@ async fn batch(desk: &Desk, key: Key, wait: Wait) -> Result<Batch, Refusal> {
 
 /// Pay many, once each
 ///
-/// Every row, the total and the token's limits are checked first, and then all rows are queued or
+/// Every row, the total, the token's limits and the wallet's pass are checked first, and then all rows are queued or
 /// none. A repeat may have its rows in another order. `wait` waits until none is `queued`. It needs `spend`.
 #[utoipa::path(put, path = "/v1/batches/{key}", tag = "paying", params(Keyed, BatchOptions),
     request_body = NewBatch,
@@ -207,10 +207,12 @@ async fn put_batch(
     let (outline, its_key) = (desk.outline(), key.clone());
     let expiry = lifetime(new.collect_within.take(), outline.directory())?.expiry();
     batches::check_size(new.rows.len())?;
-    let payees = look_up(&desk, new.rows.iter().map(|it| it.to.clone()).collect(), None).await?;
+    let earlier = (!resend).then(|| Earlier::Batch(key.clone()));
+    let payees = look_up(&desk, new.rows.iter().map(|it| it.to.clone()).collect(), earlier).await?;
     // Each invoice has a signature to check, which takes too long for this thread or the wallet's.
     let rows = desk.read(move |_, _| new.read_rows(&payees, outline.currency())).await?;
-    let (wishes, mut seat) = (Wishes { expiry, resend, dry_run }, desk.seat(&shared).await?);
+    let mut seat = desk.seat(&shared).await?;
+    let wishes = Wishes { expiry, resend, dry_run, is_pass_fresh: seat.renew_pass().await };
     let put = desk.read(move |office, _| {
         let _permit = permit;
         batches::put(office, seat.phone_mut(), &token, &its_key, &rows, wishes)

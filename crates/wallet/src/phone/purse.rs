@@ -68,6 +68,7 @@ impl Store {
 impl Phone {
     /// See [`crate::Wallet::keep_purse`].
     pub fn keep_purse(&mut self, wish: PurseWish) -> Result<(), Error> {
+        self.wallet.check_pass_for_purse(wish.amount)?;
         self.wallet.keep_purse(wish)?;
         self.finish_turn()
     }
@@ -98,7 +99,13 @@ impl Phone {
     pub fn fee_from_purse(&mut self, order: &Order) -> Result<Amount, Error> {
         _ = self.check_ids([order.into()])?;
         self.check_purchases(std::slice::from_ref(order))?;
-        Ok(self.wallet.fee_from_purse(order)?)
+        match self.wallet.fee_from_purse(order) {
+            Err(lack @ (PurseError::Empty | PurseError::Short(_))) => {
+                self.wallet.check_pass_for_purse(order.amount)?;
+                Err(lack.into())
+            }
+            fee => Ok(fee?),
+        }
     }
 
     pub(super) fn accept_notes(

@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 use tallyfern_wire::Amount;
+use tallyfern_wire::phone::Rejection;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct OwnPass {
@@ -12,4 +13,14 @@ pub struct OwnPass {
     pub balance_limit: Amount,
     /// Within the day before its last sync began.
     pub spent: Amount,
+}
+
+impl OwnPass {
+    pub fn check_suspension(&self) -> Result<(), Rejection> {
+        if self.is_suspended { Err(Rejection::Suspended) } else { Ok(()) }
+    }
+
+    pub fn check_size(&self, payment: Amount) -> Result<(), Rejection> {
+        if payment > self.payment_limit { Err(Rejection::PaymentLimit) } else { Ok(()) }
+    }
 }

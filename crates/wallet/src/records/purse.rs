@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::invoice::Payee;
+use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::purse::{DoubleSpend, MAX_NOTES, MAX_PURSE_NOTES, MAX_PURSES, SealedTender};
 use tallyfern_wire::{Amount, Height};
 
@@ -107,6 +108,8 @@ pub struct LostNotes {
 pub enum PurseError {
     #[error(transparent)]
     Pay(#[from] PayError),
+    #[error("the purse cannot be filled, as of the last sync: {0}")]
+    Pass(Rejection),
     #[error("a purse must be for at least one sale, and its amount a multiple of its step")]
     Terms,
     #[error("notes must last from {least} to {most} blocks")]

@@ -171,6 +171,36 @@ fn a_payroll_takes_numbers_and_refuses_a_row_whose_name_differs() {
 }
 
 #[test]
+fn a_finished_batch_is_repeated_with_no_registrar_and_pays_nobody_else() {
+    let market = Market::open();
+    let registrar = Registrar::open(&market);
+    let pay = |number: &str, options: &str| {
+        let file =
+            format!("Name,Phone,Amount (KES)\nBob Kamau,{number},12.50\nTea Stall,{TILL},3\n");
+        market.feed(&format!("wallet pay-batch -w alice - --batch {options}"), &file)
+    };
+    pay(BOB, "w1 --wait 90").unwrap();
+    give_bobs_number_to_carol(&market, &registrar);
+    assert!(pay(BOB, "w1 --wait 90").unwrap().contains("ordered 0 rows"));
+    drop(registrar);
+    assert!(pay("0712 345678", "w1 --wait 90").unwrap().contains("ordered 0 rows"));
+    for (number, options) in [(ALICE, "w1"), (BOB, "w1 --resend"), (BOB, "w2")] {
+        let said = pay(number, &format!("{options} --wait 1")).unwrap_err();
+        assert!(said.contains("cannot be checked"), "{said}");
+    }
+
+    let secret = token(&market, "alice", "all --may read,spend --no-limit");
+    let daemon = Daemon::start(&market, "alice");
+    let rows = |name| {
+        json!({"rows": [{"to": BOB, "name": name, "amount": "1250"},
+            {"to": TILL, "name": "Tea Stall", "amount": "300"}]})
+    };
+    daemon.client(&secret).expect(200, "PUT /v1/batches/w1", &rows("Bob Kamau"));
+    daemon.client(&secret).expect(409, "PUT /v1/batches/w1", &rows("Carol Njeri"));
+    assert_eq!(market.payments("alice").len(), 2);
+}
+
+#[test]
 fn a_program_pays_numbers_and_keeps_contacts() {
     let market = Market::open();
     let registrar = Registrar::open(&market);

@@ -87,11 +87,69 @@ fn a_new_wallet_needs_a_pass_and_its_limits_outlast_a_restore_and_a_move() {
 }
 
 #[test]
+fn a_payroll_that_its_pass_would_stop_pays_nobody() {
+    let (market, _registrar) = with_passes();
+    let pay = |key: &str, [bob, carol]: [u64; 2]| {
+        let file =
+            format!("name,phone,amount (KES)\nBob Kamau,{BOB},{bob}\nTea Stall,523456,{carol}");
+        market.feed(&format!("wallet pay-batch -w alice - --batch {key} --wait 90"), &file)
+    };
+    let is_refused = |key, wages, cause: &str| {
+        let said = pay(key, wages).unwrap_err();
+        assert!(said.contains(cause), "{said}");
+    };
+    is_refused("w1", [5, 101], "Row    3  the amount is over this wallet's limit for one payment");
+    pay("w1", [50, 50]).unwrap();
+    // The relay saves this one only after it has said what the wallet has paid.
+    market.ok(&format!("wallet pay -w alice {} '60 KES' --offline", market.invoice("bob")));
+    is_refused("w2", [45, 46], "add up to 91.00 KES, and this wallet has at most 90.00 KES left");
+    assert!(pay("w1", [50, 50]).unwrap().contains("ordered 0 rows"));
+
+    let secret = token(&market, "alice", "all --may read,spend --no-limit");
+    let daemon = Daemon::start(&market, "alice");
+    let put = |status, key: &str, wages: [&str; 2]| {
+        let row = |it| json!({"to": "523456", "name": "Tea Stall", "amount": it});
+        let path = format!("PUT /v1/batches/{key}?wait=60");
+        daemon.client(&secret).expect(status, &path, &json!({"rows": wages.map(row)}))
+    };
+    put(201, "w3", ["1000", "2000"]);
+    put(403, "w4", ["3000", "3001"]);
+    is_refused("w4", [30, 31], "at most 60.00 KES left");
+    put(201, "w4", ["2999", "3001"]);
+    let statuses = market.statuses("alice");
+    assert!(statuses.len() == 7 && !statuses.contains(&"rejected".into()), "{statuses:?}");
+}
+
+#[test]
+fn a_purse_that_its_pass_stops_says_why_until_the_wallet_is_reinstated() {
+    let (market, _registrar) = with_passes();
+    let keep = |amount: &str| format!("wallet purse -w bob --keep '{amount} KES' --wait 90");
+    market.ok(&format!("registrar suspend {BOB}"));
+    in_force(&market, BOB);
+    // The wallet hears of it during the first.
+    (0..2).for_each(|_| market.fails(&keep("5"), 1, "has suspended this wallet"));
+    let pay = format!("wallet pay -w bob {} 5 --from-purse", market.invoice("carol"));
+    market.fails(&pay, 1, "has suspended this wallet");
+
+    let secret = token(&market, "bob", "all --may read,spend --no-limit");
+    let daemon = Daemon::start(&market, "bob");
+    daemon.client(&secret).expect(403, "PUT /v1/purse", &json!({"keep": "700"}));
+    daemon.client(&secret).expect(200, "PUT /v1/purse", &json!({"keep": "0"}));
+    drop(daemon);
+
+    market.ok(&format!("registrar reinstate {BOB}"));
+    in_force(&market, BOB);
+    market.ok(&keep("5"));
+    market.fails(&keep("100.01"), 1, "limit for one payment");
+    market.ok(&pay);
+}
+
+#[test]
 fn a_suspended_customer_collects_and_leaves_and_support_explains_each_loss_from_her_code() {
     let (market, _registrar) = with_passes();
     let explained = |wallet: &str, words: &[&str]| {
         let typed = market.ok(&format!("wallet support-code -w {wallet}")).replace('-', " ");
-        let ask = || market.ok(&format!("support {}", typed.trim()));
+        let ask = || market.ok(&format!("support her code {}", typed.trim()));
         eventually(|| {
             Some(ask()).filter(|said| words.iter().all(|it| said.contains(it))).ok_or_else(ask)
         });
