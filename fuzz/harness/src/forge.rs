@@ -192,6 +192,10 @@ impl<'de> Deserializer<'de> for &mut Walker<'_, '_> {
             let length = self.number(|dice| dice.of(lengths))?;
             self.deserialize_tuple(length, visitor)
         };
+        deserialize_map => {
+            let length: usize = self.number(|dice| dice.of([1, 0, 2, 25, 33]))?;
+            visitor.visit_map(Items(self, length))
+        };
         deserialize_unit => visitor.visit_unit();
         deserialize_any => {
             drop(visitor);
@@ -200,7 +204,7 @@ impl<'de> Deserializer<'de> for &mut Walker<'_, '_> {
     }
 
     serde::forward_to_deserialize_any! {
-        i8 i16 i64 f32 f64 char unit_struct tuple_struct map identifier ignored_any
+        i8 i16 i64 f32 f64 char unit_struct tuple_struct identifier ignored_any
     }
 
     fn deserialize_tuple<V: Visitor<'de>>(self, length: usize, visitor: V) -> Result<V::Value> {
@@ -234,7 +238,7 @@ impl<'de> Deserializer<'de> for &mut Walker<'_, '_> {
     }
 }
 
-/// This many fields, or one of this many variants.
+/// This many fields or entries, or one of this many variants.
 struct Items<'w, 'a, 'input>(&'w mut Walker<'a, 'input>, usize);
 
 impl<'de> de::SeqAccess<'de> for Items<'_, '_, '_> {
@@ -244,6 +248,18 @@ impl<'de> de::SeqAccess<'de> for Items<'_, '_, '_> {
         let Some(left) = self.1.checked_sub(1) else { return Ok(None) };
         self.1 = left;
         self.0.field(seed).map(Some)
+    }
+}
+
+impl<'de> de::MapAccess<'de> for Items<'_, '_, '_> {
+    type Error = Error;
+
+    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
+        de::SeqAccess::next_element_seed(self, seed)
+    }
+
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
+        self.0.field(seed)
     }
 }
 

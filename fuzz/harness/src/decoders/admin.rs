@@ -14,13 +14,14 @@ use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use super::spoiled;
 use super::text::mistyped;
+use super::{spoiled, support};
 use crate::dice::Dice;
+use crate::world::DIRECTORY;
 
 const TOKEN: Secret = Secret([0x77; 32]);
 
-fn run<T>(work: impl Future<Output = T>) -> T {
+pub fn run<T>(work: impl Future<Output = T>) -> T {
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(work)
 }
 
@@ -34,11 +35,20 @@ impl Source for Node {
 
 /// Every request is answered, and none without the token is served.
 pub fn request(dice: &mut Dice) -> Option<()> {
-    let path = dice.of(["/status", "/metrics", "/health", "/payments/0011-2233-4455-6677"]);
+    let customer = format!("/customers/{}", support::sample_code());
+    let path =
+        dice.of(["/status", "/metrics", "/health", "/payments/0011-2233-4455-6677", &customer]);
     let token = "77".repeat(32);
-    let valid = format!("GET {path} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n\r\n");
-    // The tail ends any head, so the server never waits for more.
-    let request = [&spoiled(valid, dice)[..], b"\r\n\r\n.\r\n\r\n"].concat();
+    let headers = format!("HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n");
+    let valid = format!("GET {path} {headers}\r\n");
+    let request = if dice.one_in(4) {
+        let body = mistyped(&DIRECTORY.signed_toml(&Secret([0; 32]).identity_key()), dice);
+        let head = format!("POST /check-directory {headers}Content-Length: {}\r\n\r\n", body.len());
+        [head.into(), body].concat()
+    } else {
+        // The tail ends any head, so the server never waits for more.
+        [&spoiled(valid, dice)[..], b"\r\n\r\n.\r\n\r\n"].concat()
+    };
     let (dir, node) = (TempDir::new().unwrap(), Node(roles()[dice.below(3)].clone()));
     let answer = run(async {
         let config = Config { token: Some(TOKEN), ..Config::default() };
@@ -62,6 +72,14 @@ impl Handler for Recording {
     async fn answer(&self, _: Request) -> Answer {
         http::answer(StatusCode::OK, "application/json", self.0.clone())
     }
+}
+
+/// A node that gives this answer to every request.
+pub async fn node_that_says(text: String) -> (String, Endpoint) {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(http::serve(listener, Arc::new(Recording(text))));
+    (address.clone(), Endpoint::At(Access { address, token: TOKEN }))
 }
 
 /// An operator's tools ask a network in which the nodes of one role give a damaged answer.
@@ -99,10 +117,7 @@ pub fn answer(dice: &mut Dice) -> Option<()> {
     run(async {
         let mut nodes = Vec::new();
         for text in texts {
-            let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
-            let address = listener.local_addr().unwrap().to_string();
-            tokio::spawn(http::serve(listener, Arc::new(Recording(text))));
-            nodes.push((address.clone(), Endpoint::At(Access { address, token: TOKEN })));
+            nodes.push(node_that_says(text).await);
         }
         let network = Network {
             former_chain: None,

@@ -177,16 +177,3 @@ fn sample(name: &str, schema: &Value, dice: &mut Dice) -> Value {
     };
     now_and_then_spoiled(text, dice).into()
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::dice::seeded_input;
-
-    #[test]
-    fn some_sheets_and_some_bodies_pass_every_check() {
-        for decoder in [sheet, calls] {
-            assert!((0..200).any(|seed| decoder(&mut Dice(&seeded_input(seed))).is_some()));
-        }
-    }
-}

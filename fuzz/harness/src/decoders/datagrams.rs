@@ -1,17 +1,22 @@
 //! What reaches a UDP port, and what a peer that holds the keys may seal.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
 use tallyfern_net::datagram::{
-    Courier, Datagram, Hello, Kind, MAX_DATAGRAM_BYTES, Notice, Outlook, Packet, Piece, Sealed,
-    Tail, Way,
+    Courier, Datagram, Hello, Kind, MAX_ANNEX_BYTES, MAX_DATAGRAM_BYTES, Notice, Outlook, Packet,
+    Piece, Sealed, Tail, Way,
 };
+use tallyfern_net::{Dial, Event, Limits, Switchboard};
 use tallyfern_wire::codec;
+use tokio::net::UdpSocket;
 
+use super::admin::run;
 use super::spoiled;
 use crate::dice::Dice;
+use crate::world::Who;
 
 const HELLO: Hello = Hello {
     stamp: 1,
@@ -38,6 +43,51 @@ pub fn datagram(dice: &mut Dice) -> Option<()> {
     let again = Datagram::read(&again).expect("what was read can be written");
     assert_eq!((again, again.id()), (datagram, datagram.id()));
     Some(())
+}
+
+/// The pieces of a long hello are lost, repeated or damaged on their way to a port.
+/// Its owner gets that hello whole, or the short one.
+pub fn long_hello(dice: &mut Dice) -> Option<()> {
+    let (short, long) = (vec![1; 9], vec![2; dice.of([1500, 3001, MAX_ANNEX_BYTES])]);
+    let [server_key, own_key] = [Who::Relay(0), Who::Phone(0)].map(|it| it.seed().link_key());
+    run(async {
+        let ((server, mut events), (phone, _events)) = (Switchboard::new(), Switchboard::new());
+        let (peer_key, limits) = (server_key.public(), Limits::phones());
+        let port =
+            server.listen_for_phones("127.0.0.1:0", Arc::new(server_key), move |_| Some(limits));
+        let port = port.await.ok()?;
+        // The phone's TCP dial must end here too.
+        let (_deaf, middle) = tallyfern_net::bind("127.0.0.1:0").await.unwrap();
+        let (socket, addresses) = (UdpSocket::bind(middle).await.ok()?, vec![middle.to_string()]);
+        let dial =
+            Dial { addresses, own_key: own_key.into(), peer_key, hello: short.clone(), limits };
+        phone.dial_with_annex(dial, Some(long.clone()), Outlook::default());
+        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        let accepted = loop {
+            let (length, from) = tokio::select! {
+                event = events.recv() => break event,
+                received = socket.recv_from(&mut buffer) => received.unwrap(),
+            };
+            let mut bytes = buffer[..length].to_vec();
+            let is_piece = matches!(Datagram::read(&bytes), Some(Datagram::Piece(_)));
+            if is_piece && dice.one_in(3) {
+                // Most of what a piece says of itself is in its first bytes.
+                let at = dice.below(Piece::OVERHEAD_BYTES).min(length - 1);
+                match dice.one_in(2) {
+                    true => bytes[at] = dice.byte(),
+                    false => dice.damage(&mut bytes),
+                }
+            }
+            for _ in
+                0..if is_piece { dice.of([1, 1, 1, 1, 0, 2]) } else { usize::from(from != port) }
+            {
+                socket.send_to(&bytes, port).await.unwrap();
+            }
+        };
+        let Some(Event::Accepted { hello, .. }) = accepted else { panic!("no hello is taken") };
+        assert!(hello == short || hello == long, "a changed hello is taken");
+        (hello == long).then_some(())
+    })
 }
 
 /// A courier has a stream to send, and is told anything at all.

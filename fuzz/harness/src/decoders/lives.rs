@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::{LazyLock, Mutex};
 
 use tallyfern_channel::tx::recoin;
-use tallyfern_wire::Height;
 use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tallyfern_wire::channel::Coin;
+use tallyfern_wire::pass::{FromRegistrar, Pass, PassEntry, Usage};
+use tallyfern_wire::{Height, codec};
 
 use crate::dice::Dice;
 use crate::plot::opening;
-use crate::world::{Disks, PHONES, RELAYS, WINDOW, Who, World};
+use crate::world::{Disks, KEYS, PHONES, POLICY, RELAYS, WINDOW, Who, World};
 use crate::{Plot, Stage};
 
 static STAGES: LazyLock<Mutex<Vec<Disks>>> = LazyLock::new(|| {
@@ -61,6 +62,26 @@ static STAGES: LazyLock<Mutex<Vec<Disks>>> = LazyLock::new(|| {
     stage.world.set_online(2, false);
     stage.mine(1);
     live(&mut stage, 4 * Height::from(WINDOW));
+
+    // A third, with passes, and with a channel that is stored in pieces.
+    let mut stage = Stage::new(Plot::HostRelay);
+    stage.world.require_passes();
+    live(&mut stage, 1);
+    let entry = PassEntry {
+        pass: Pass::default(),
+        is_home: true,
+        awaited: Vec::new(),
+        elsewhere: Usage::default(),
+    };
+    let answers = FromRegistrar::Answers(vec![(KEYS.links[&Who::Phone(0)], Ok(entry))]);
+    stage.world.say_as_registrar(0, Vec::new());
+    stage.world.say_as_registrar(0, codec::encode(&answers));
+    stage.world.set_online(2, false);
+    for amount in [1000; 400].into_iter().chain([POLICY.passes.tiers()[0].payment + 1]) {
+        stage.world.pay(0, 2, amount, 1000);
+    }
+    stage.wait(1000);
+    stages.push(stage.world.disks.copy());
     Mutex::new(stages)
 });
 
@@ -103,7 +124,7 @@ mod tests {
         // All but `k`, the one number that a leader writes once it has too many records for memory.
         assert_eq!(
             String::from_iter(filled),
-            "#%012456789:;<=>?@CEHKLMNOSUVXY[_abcdefghilmnoprw{|"
+            "#%012456789:;<=>?@ACEFHIKLMNOPSUVXY[_abcdefghilmnopruw{|"
         );
     }
 }

@@ -10,8 +10,11 @@ mod lives;
 mod log;
 mod mates;
 mod pages;
+mod passes;
 mod published;
+mod registrar;
 mod stored;
+mod support;
 mod text;
 mod wallet_file;
 
@@ -21,6 +24,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::envelope::{Envelope, GatedReveal, PairKey, Share, Subject};
+use tallyfern_wire::pass::{FromRegistrar, ToRegistrar};
 use tallyfern_wire::payment::{Face, Letter, Notice};
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
@@ -85,6 +89,19 @@ const DECODERS: &[fn(&mut Dice) -> Option<()>] = &[
     pages::pages,
     business::sheet,
     business::calls,
+    datagrams::long_hello,
+    stored::pieces,
+    messages::<ToRegistrar>,
+    messages::<FromRegistrar>,
+    registrar::code,
+    registrar::folder,
+    registrar::calls,
+    registrar::number_answers,
+    passes::policy,
+    passes::at_registrar,
+    passes::at_relay,
+    support::code,
+    support::answer,
 ];
 
 pub fn decode(input: &[u8]) {
@@ -136,4 +153,33 @@ fn sealed(dice: &mut Dice) -> Option<()> {
     let opened = key.open(&Subject::of_body(&body), keys.first()?, &body)?;
     assert_eq!(opened, parcel, "a changed envelope opens");
     Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::dice::seeded_input;
+
+    /// One that refused everything would test little.
+    #[test]
+    fn some_input_passes_every_check_of_each_decoder_that_has_a_sample() {
+        let decoders = [
+            business::sheet,
+            business::calls,
+            datagrams::long_hello,
+            stored::pieces,
+            registrar::code,
+            registrar::folder,
+            registrar::calls,
+            registrar::number_answers,
+            passes::policy,
+            passes::at_registrar,
+            passes::at_relay,
+            support::code,
+            support::answer,
+        ];
+        for (at, decoder) in decoders.into_iter().enumerate() {
+            assert!((0..200).any(|seed| decoder(&mut Dice(&seeded_input(seed))).is_some()), "{at}");
+        }
+    }
 }

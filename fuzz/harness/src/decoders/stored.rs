@@ -1,6 +1,6 @@
 //! Stored records, and the frames from which replicas make theirs.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tallyfern_channel::closing::Waiver;
@@ -10,7 +10,9 @@ use tallyfern_replica::{Batch, Identity, Machine, Tuning};
 use tallyfern_tower::{Store as _, Tower, Writes};
 use tallyfern_wallet::phone::{Books, Transfer};
 use tallyfern_wallet::{Payment, Wallet};
-use tallyfern_wire::crypto::Signature;
+use tallyfern_wire::codec::DecodeError;
+use tallyfern_wire::crypto::{Signature, sha256};
+use tallyfern_wire::pieces::{self, Pieces, Rewrite};
 use tallyfern_wire::{PaymentHash, Tag, codec};
 
 use super::{lives, mates, spoiled, wallet_file};
@@ -18,7 +20,8 @@ use crate::dice::Dice;
 use crate::plot::opening;
 use crate::world::{Disks, PHONES, RELAYS};
 
-/// A frame starts with two run numbers and its kind.
+/// A frame starts with two run numbers and a stamp. Its kind follows.
+type FrameHead = (u64, u64, (u64, Option<u64>));
 const RAFT_BODY: u32 = 0;
 const STATUS_BODY: u32 = 2;
 
@@ -104,16 +107,49 @@ pub fn books(dice: &mut Dice) -> Option<()> {
     Books::decode(&spoiled(books.encode(), dice)).ok().and(transfer.ok()).map(drop)
 }
 
+/// A large value changes a few times, and leaves no piece behind. One of its rows is then spoiled.
+pub fn pieces(dice: &mut Dice) -> Option<()> {
+    let part = |it: usize| sha256(&(it % 700).to_le_bytes());
+    let mut body = Vec::from_iter((0..dice.of([380, 384, 700, 2000])).flat_map(part));
+    let (mut head, mut rows, mut value) = (Vec::new(), BTreeMap::new(), Vec::new());
+    for _ in 0..=dice.below(4) {
+        dice.damage(&mut body);
+        value = [&[1], &body[..]].concat();
+        let Rewrite { stored, added, removed } = Pieces::of(&head).rewrite(&value);
+        removed.iter().for_each(|name| drop(rows.remove(name).unwrap()));
+        rows.extend(added.into_iter().map(|(name, piece)| (name, piece.to_vec())));
+        head = stored.into();
+        let mut unread = BTreeSet::from_iter(rows.keys());
+        let joined = pieces::join(&head, |name| {
+            unread.remove(name);
+            Ok::<_, DecodeError>(rows.get(name))
+        });
+        assert!(joined.unwrap() == value && unread.is_empty());
+    }
+    let at = dice.below(rows.len() + 1);
+    let Some(piece) = rows.values_mut().nth(at) else {
+        let head = spoiled(head, dice);
+        Pieces::of(&head).rewrite(&value);
+        return pieces::join(&head, |name| Ok::<_, DecodeError>(rows.get(name))).ok().map(drop);
+    };
+    *piece = spoiled(&piece[..], dice);
+    let joined = pieces::join(&head, |name| Ok::<_, DecodeError>(rows.get(name))).ok()?;
+    assert!(joined == value, "a changed piece is taken");
+    Some(())
+}
+
 /// A group starts and elects a leader, until one of its frames is spoiled.
 pub fn replica_frames(dice: &mut Dice) -> Option<()> {
-    let stores: [Arc<MemoryStore>; 3] = Default::default();
-    let mut machines = [0, 1, 2].map(|index| {
-        let identity = Identity { group: [0; 8], index, size: 3 };
+    let size = dice.of([3, 4]);
+    let stores = Vec::from_iter((0..size).map(|_| Arc::<MemoryStore>::default()));
+    let mut machines = Vec::from_iter((0..size).map(|index| {
+        let identity = Identity { group: [0; 8], index, size };
         Machine::new(identity, stores[index].clone(), 1 + index as u64, Tuning::default()).unwrap()
-    });
-    let (mut queue, mut spared) = (VecDeque::new(), dice.below(64));
-    for step in 0..300 {
-        let index = step % 3;
+    }));
+    // Four have more to say, and their mark comes after the election.
+    let (mut queue, mut spared) = (VecDeque::new(), dice.below(if size == 4 { 256 } else { 64 }));
+    for step in 0..100 * size {
+        let index = step % size;
         machines[index].tick();
         let output = machines[index].poll().ok()?;
         queue.extend(output.frames.into_iter().map(|(to, frame)| (index, to, frame)));
@@ -128,8 +164,8 @@ pub fn replica_frames(dice: &mut Dice) -> Option<()> {
                 if dice.one_in(3) {
                     junk = status_between(&frame, dice)?;
                 }
-                if let Ok(((_, _, RAFT_BODY), _)) =
-                    postcard::take_from_bytes::<(u64, u64, u32)>(&junk)
+                if let Ok(((_, RAFT_BODY), _)) =
+                    postcard::take_from_bytes::<(FrameHead, u32)>(&junk)
                 {
                     junk = frame[..dice.below(frame.len())].to_vec();
                 }
@@ -144,9 +180,26 @@ pub fn replica_frames(dice: &mut Dice) -> Option<()> {
     None
 }
 
-/// Any term, last entry and health, between the runs that `frame` names.
+/// Any status, between the runs that `frame` names.
 fn status_between(frame: &[u8], dice: &mut Dice) -> Option<Vec<u8>> {
-    let (runs, _) = postcard::take_from_bytes::<(u64, u64)>(frame).ok()?;
-    let numbers = [(); 3].map(|()| dice.amount());
-    Some(tallyfern_wire::codec::encode(&(runs, STATUS_BODY, numbers, dice.below(6) as u32)))
+    let (head, _) = postcard::take_from_bytes::<FrameHead>(frame).ok()?;
+    let (term_and_last, health) = ([(); 3].map(|()| dice.amount()), dice.below(5) as u32);
+    let away = dice.one_in(4).then(|| dice.of([0, 1, 2, 3, u64::MAX]));
+    let (marks, round) = ([dice.one_in(4), dice.one_in(2)], dice.of([0, 1, 2, u32::MAX]));
+    Some(codec::encode(&(head, STATUS_BODY, term_and_last, health, away, marks, round)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replica_can_read_a_made_up_status() {
+        let identity = Identity { group: [0; 8], index: 0, size: 3 };
+        let store = Arc::<MemoryStore>::default();
+        let mut machine = Machine::new(identity, store, 1, Tuning::default()).unwrap();
+        let status = status_between(&[2, 1, 0, 0], &mut Dice(&[])).unwrap();
+        assert!(machine.receive(1, &status).is_ok());
+        assert!(machine.receive(1, &status[..status.len() - 1]).is_err());
+    }
 }

@@ -56,7 +56,7 @@ pub fn mistyped(valid: &str, dice: &mut Dice) -> Vec<u8> {
 }
 
 /// What is taken is written again, and reads the same.
-fn reread<T: FromStr + Display + PartialEq + Debug>(text: &[u8]) -> Option<T> {
+pub fn reread<T: FromStr + Display + PartialEq + Debug>(text: &[u8]) -> Option<T> {
     let value: T = String::from_utf8_lossy(text).parse().ok()?;
     assert_eq!(value.to_string().parse().ok().as_ref(), Some(&value));
     Some(value)

@@ -45,6 +45,16 @@ impl Puppet {
         Some(())
     }
 
+    /// The same with no signatures on the claim locks' spends, which may or may not follow.
+    fn draft_blank(&mut self, world: &mut World, changes: Changes, backs: bool) -> Option<()> {
+        let hash_ahead = self.channel.withdraw_draft().map(|(_, hash)| hash);
+        self.channel.plan_blank_draft(changes, hash_ahead).ok()?;
+        let step = self.channel.sign_draft();
+        backs.then(|| self.channel.back_draft());
+        Villain::say(world, self.owner, self.other, &ToPhone::Draft(Box::new(step)));
+        Some(())
+    }
+
     /// As a phone. It takes back what it has signed, or promises a hash that it may not keep to.
     fn unsettle_draft(&self, world: &mut World, forge: &Forge, dice: &mut Dice) -> Option<()> {
         let (next, hash) = self.channel.hash_ahead();
@@ -157,6 +167,9 @@ impl Villain {
             }
         }
         match puppet.other {
+            Who::Phone(_) if !changes.claims.is_empty() && dice.one_in(3) => {
+                puppet.draft_blank(world, changes, dice.one_in(2))
+            }
             Who::Phone(_) if dice.one_in(2) => puppet.draft(world, changes),
             _ => puppet.ask_for(world, changes),
         }

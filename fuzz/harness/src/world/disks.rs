@@ -12,7 +12,9 @@ use tallyfern_simchain::Ledger;
 use tallyfern_tower::{Quotas, Tower};
 use tallyfern_wallet::{Payment, Setup, Wallet};
 use tallyfern_wire::crypto::{DhPublic, Secret};
-use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, RelayStatus, TowerEntry};
+use tallyfern_wire::directory::{
+    Directory, FeeRate, LaterFields, RelayEntry, RelayStatus, TowerEntry,
+};
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::{GroupId, RelayId, TowerId};
 
@@ -89,6 +91,8 @@ pub struct Disks {
     pub ledger: Ledger,
     /// The relay that the directory lists so.
     pub(super) abandoned: Option<usize>,
+    /// Those of a later directory.
+    pub(super) later: Option<LaterFields>,
     relays: [MemoryStore; RELAYS],
     pub towers: [tallyfern_tower::MemoryStore; TOWERS],
     pub phones: [PhoneDisk; PHONES],
@@ -113,6 +117,7 @@ impl Disks {
             relays: self.relays.each_ref().map(MemoryStore::backup),
             towers: self.towers.each_ref().map(tallyfern_tower::MemoryStore::backup),
             phones: self.phones.clone(),
+            later: self.later.clone(),
             ..*self
         }
     }
@@ -127,9 +132,14 @@ impl Disks {
     }
 
     fn directory(&self) -> Arc<Directory> {
-        let Some(relay) = self.abandoned else { return DIRECTORY.clone() };
-        let mut directory = Directory { serial: 1, ..Directory::clone(&DIRECTORY) };
-        directory.relays[relay].status = RelayStatus::Abandoned;
+        if self.abandoned.is_none() && self.later.is_none() {
+            return DIRECTORY.clone();
+        }
+        let later = self.later.clone().unwrap_or_default();
+        let mut directory = Directory { serial: 1, later, ..Directory::clone(&DIRECTORY) };
+        if let Some(relay) = self.abandoned {
+            directory.relays[relay].status = RelayStatus::Abandoned;
+        }
         Arc::new(directory)
     }
 

@@ -5,9 +5,11 @@
 mod disks;
 mod network;
 mod nodes;
+mod registrar;
 
 pub use disks::{DIRECTORY, Disks, KEYS, PHONES, RELAYS, TOWERS, WINDOW, relay_of};
 pub use network::{Network, Packet, Payload, Route};
+pub use registrar::{POLICY, REGISTRAR_SEED};
 use tallyfern_relay::Relay;
 use tallyfern_tower::{MemoryStore, Tower};
 use tallyfern_wallet::{Event, Expiry, Input, Opening, Order, Setup, Wallet};
