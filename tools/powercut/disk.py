@@ -37,10 +37,13 @@ def workplace() -> Iterator[str]:
 
 
 class Disk:
-    def __init__(self, work: str, program: str, archive: str | None = None) -> None:
+    def __init__(
+        self, work: str, program: str, archive: str | None = None, replicas: int = 3
+    ) -> None:
         """It is empty, or has the folders of an older release from `archive`."""
         self._work, self._program, self._is_old = work, program, archive is not None
         self._root, self._acked = f"{work}/disk", "0 0"
+        self._replicas = replicas
         self._story: list[str] = []
         self.counts: collections.Counter[str] = collections.Counter()
         for path in [self._root, f"{self._root}.power"]:
@@ -74,8 +77,8 @@ class Disk:
                 elif error and random.random() < 0.1:
                     self._plant(error)
                     error = None
-            elif line == "a pair recovered":
-                self.counts["recoveries of a pair"] += 1
+            elif line == "recovered with one absent":
+                self.counts["recoveries with one absent"] += 1
             elif line and not line.startswith(("running", "checked")):
                 said.append(line)
         timer.cancel()
@@ -100,6 +103,7 @@ class Disk:
             "POWER_CUT_MATCH": words,
             "LIFE": str(self.counts["lives"]),
             "ACKED": self._acked,
+            "REPLICAS": str(self._replicas),
         } | ({"OLD": "1"} if self._is_old else {})
         return subprocess.Popen(
             [self._program, "--exact", "power::worker", "--ignored", "--nocapture"],

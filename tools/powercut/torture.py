@@ -38,6 +38,7 @@ def parse_options() -> argparse.Namespace:
     add("kind", choices=["store", "relay"])
     add("program")
     add("--lives", type=int, default=200)
+    add("--replicas", type=int, choices=[3, 4], default=3, help="of a relay")
     add("--seed", type=int, default=0)
     add("--kills", type=float, default=0, help="the share of deaths that are not power cuts")
     add("--errors", type=float, default=0, help="the share of lives that meet ENOSPC or EIO")
@@ -58,7 +59,8 @@ def live_and_die(disk: Disk, options: argparse.Namespace) -> None:
         disk.live(acks=500, error=random.choice(options.error or ERRORS))
     else:
         words, most = random.choice(PLACES)
-        disk.live(words, random.randrange(most * (3 if options.kind == "relay" else 1)), acks=2000)
+        stores = options.replicas if options.kind == "relay" else 1
+        disk.live(words, random.randrange(most * stores), acks=2000)
     if random.random() >= options.kills:
         disk.cut(is_strict=options.strict)
 
@@ -69,7 +71,7 @@ def main() -> int:
     counts: collections.Counter[str] = collections.Counter()
     with workplace() as work:
         while (left := options.lives - counts["lives"]) > 0:
-            disk = Disk(work, options.program, options.old)
+            disk = Disk(work, options.program, options.old, options.replicas)
             try:
                 for _ in range(min(left, options.renew)):
                     live_and_die(disk, options)

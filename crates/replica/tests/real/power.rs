@@ -1,4 +1,4 @@
-//! What the power-cut rig (`tools/powercut`) runs: three replicas in one process.
+//! What the power-cut rig (`tools/powercut`) runs: three or four replicas in one process.
 
 #[path = "../../../disk/tests/store/steps.rs"]
 mod steps;
@@ -21,16 +21,17 @@ const OLD_VALUES: [(&str, usize); 4] =
 #[tokio::test]
 #[ignore = "`torture.py` runs it"]
 async fn worker() {
-    let (mut group, disk) = (Group::stopped(3), PathBuf::from(setting("POWER_DIR")));
+    let size: usize = setting("REPLICAS").parse().unwrap();
+    let (mut group, disk) = (Group::stopped(size), PathBuf::from(setting("POWER_DIR")));
     std::fs::remove_dir(group.path("")).unwrap();
     // In one life of four, a replica has lost its disk. It gets a snapshot, which the cut may meet.
     let life: u64 = setting("LIFE").parse().unwrap();
     let whole = disk.with_extension("whole");
     if std::fs::remove_file(&whole).is_ok() && life.is_multiple_of(4) && disk.join("0").exists() {
-        std::fs::remove_dir_all(disk.join((life / 4 % 3).to_string())).unwrap();
+        std::fs::remove_dir_all(disk.join((life / 4 % size as u64).to_string())).unwrap();
         std::fs::File::open(&disk).unwrap().sync_all().unwrap();
-        for name in ["0", "1", "2"] {
-            std::fs::create_dir_all(disk.join(name)).unwrap();
+        for index in 0..size {
+            std::fs::create_dir_all(disk.join(index.to_string())).unwrap();
         }
     }
     let start = async |group: &mut Group, index: usize| {
@@ -38,9 +39,10 @@ async fn worker() {
         group.running.insert(index, Replica::start(config).await.unwrap());
     };
     // For eight lives in sixteen, one replica starts only if the others cannot do without it, and
-    // stops again once all are ready. So the cuts and the lost disks meet a pair, and its marks.
-    let absent = (life / 8 % 2 == 1).then_some((life / 16 % 3) as usize);
-    for index in (0..3).filter(|&index| Some(index) != absent) {
+    // stops again once all are ready. So the cuts and the lost disks meet a pair and its marks,
+    // or three of four.
+    let absent = (life / 8 % 2 == 1).then_some(life as usize / 16 % size);
+    for index in (0..size).filter(|&index| Some(index) != absent) {
         start(&mut group, index).await;
     }
     let (mut steps, mut first) = (None::<Steps>, 0);
@@ -49,7 +51,7 @@ async fn worker() {
             None => group.next_event().await,
             Some(index) => match timeout(Duration::from_secs(5), group.next_event()).await {
                 Ok(event) => {
-                    println!("a pair recovered");
+                    println!("recovered with one absent");
                     event
                 }
                 Err(_) => {
