@@ -9,10 +9,11 @@ from typing import Any
 
 import chain
 import scripts
+import scripts_overload
 import scripts_stores
 from cluster import Node, Rig, own_subnet, send
 
-SCRIPTS = scripts.SCRIPTS | scripts_stores.SCRIPTS
+SCRIPTS = scripts.SCRIPTS | scripts_stores.SCRIPTS | scripts_overload.SCRIPTS
 REPROS = {path.stem: path for path in sorted(Path(__file__).parent.glob("repro/*.jsonl"))}
 
 
@@ -66,6 +67,8 @@ def play(rig: Rig, name: str) -> dict[str, Any]:
         f"p99 lag of the script {lags[0]} ms, of the links {lags[1]} ms; the audit says "
         f"{audit or 'clean'}"
     ]
+    if waits := report.get("wake_to_paid_ms"):
+        notes.append(f"wake to paid took {waits['p50']} ms at p50, and {waits['p99']} ms at p99")
     if report.get("drain_gave_up"):
         notes.append(f"the drain gave up: {report['drain_gave_up']}")
     if (second := rig.binary.with_name("tallyfern-check")).exists():

@@ -158,7 +158,9 @@ class FleetJudge:
 
     def closing(self, phone: int, why: str) -> list[Span]:
         starts = [op["t"] for op in self.asked_closes(phone) if op["op"] != "cheat"]
-        starts += [e["t"] - 2 * self.world["block_ms"] for e in self.of_phone[phone, "published"]]
+        # A fleet that runs late writes the line long after its block.
+        mined = [min(e["t"], self.time_of(e["height"])) for e in self.of_phone[phone, "published"]]
+        starts += [t - 2 * self.world["block_ms"] for t in mined]
         opened = [e["t"] for e in self.of_phone[phone, "opened"]]
         return [(t, next((later for later in opened if later > t), math.inf), why) for t in starts]
 

@@ -48,6 +48,8 @@ WAVES = [
     ["wallets", "operator", "rotation", "business", "market", "slow", "breach", "deposed"],
     list(ORDEALS),
     ["blanks", "blank-thief", "payday", "many-holds", "four-sites", "empty-towers"],
+    ["overload"],
+    ["overloaded-site"],
     ["leader-chain", "leader-peer", "leader-towers", "letters", "reveals", "thief", "requests"],
     ["stalls", "busy", "poor-relay", "old-channels", "tower-disks", "first-start", "void-splice"],
     [
