@@ -1,7 +1,9 @@
 //! What leaves a relay ahead of its commit, and what must not.
 
 use tallyfern_sim::{Death, Disk, Party, Shape, World};
+use tallyfern_wallet::Event;
 use tallyfern_wire::Height;
+use tallyfern_wire::channel::Side;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 
@@ -55,9 +57,7 @@ impl Claim {
     fn finish_paid_once(mut self) {
         finish_with_no_close(&mut self.world);
         let events = self.world.env.history.events.iter();
-        let is_first = |it: &&tallyfern_wallet::Event| {
-            matches!(it, tallyfern_wallet::Event::Received { amount: AMOUNT, .. })
-        };
+        let is_first = |it: &&Event| matches!(it, Event::Received { amount: AMOUNT, .. });
         assert_eq!(events.map(|it| &it.what).filter(is_first).count(), 1);
     }
 }
@@ -140,4 +140,23 @@ fn a_payee_that_sleeps_on_a_deposed_leaders_verdict_keeps_its_channel() {
         claim.finish_paid_once();
     }
     assert!(sleepers > 0);
+}
+
+/// The payee's relay forgets a preimage that it has passed on, and its revoked state is published.
+/// It then gives the trunk lock back, and tells the payee that nothing was claimed.
+#[test]
+#[should_panic(expected = "got [Elsewhere]")]
+fn a_breach_after_a_forgotten_preimage_hides_no_delivery() {
+    let mut claim = Claim::new();
+    claim.cut_leader_off(is_reveal, 0);
+    claim.world.run_for(2 * RTT_MS);
+    let mut world = claim.world;
+    world.kill_relay(1);
+    wait(&mut world, |world| shown!(world, PAYEE, TowerAck) > 0);
+    assert!(world.steal(PAYEE, Side::Host));
+    world.run_to_height(world.height() + 1);
+    world.drain();
+    assert_eq!((shown!(world, PAYER, Refunded), shown!(world, PAYER, Elsewhere)), (0, 0));
+    assert!(world.wallet(PAYEE).holdings().total() >= START + AMOUNT, "the payee has lost money");
+    world.finish();
 }
