@@ -1,4 +1,4 @@
-"""A client of the simulated chain (docs/chain.md), so that no verdict on money rests on a
+"""A client of the simulated chain (docs/reference/chain.md), so that no verdict on money rests on a
 wallet's word.
 """
 

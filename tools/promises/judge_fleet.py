@@ -1,4 +1,4 @@
-"""Judges a fleet's record: its script, its history (docs/scripts.md), and the chain's
+"""Judges a fleet's record: its script, its history (docs/internals/scripts.md), and the chain's
 transactions.
 """
 
@@ -46,7 +46,7 @@ def adds_up(amounts: list[int], total: int) -> bool:
 
 
 def tower_groups(towers: int) -> list[set[str]]:
-    """As docs/scripts.md gives them."""
+    """As docs/internals/scripts.md gives them."""
     groups, fives = divmod(towers, 4)
     if fives <= groups:
         places = [group for group in range(groups) for _ in range(4 + (group < fives))]

@@ -1,4 +1,4 @@
-"""Churn scripts for `tallyfern run` (docs/scripts.md). The seed fixes every draw."""
+"""Churn scripts for `tallyfern run` (docs/internals/scripts.md). The seed fixes every draw."""
 
 import itertools
 import random

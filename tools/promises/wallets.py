@@ -497,7 +497,7 @@ class User:
 
 
 def operate(cluster: Cluster, record: dict[str, Any]) -> None:
-    """An operator's day, from docs/operating.md.
+    """An operator's day, from docs/operating/deploy.md.
 
     A step that is refused is tried again, as it may have to wait.
     """
@@ -532,7 +532,7 @@ def operate(cluster: Cluster, record: dict[str, Any]) -> None:
 
 
 def rotate(cluster: Cluster, record: dict[str, Any]) -> None:
-    """Every key of docs/keys.md. Each command is killed twice, and then given again."""
+    """Every key of docs/operating/keys.md. Each command is killed twice, and then given again."""
     rig, rng = cluster.rig, cluster.rig.rng("rotations")
     for names in (
         ["relay-0", "tower-0"],

@@ -1,4 +1,4 @@
-//! The confirmed transactions, and the shapes of `docs/transactions.md`.
+//! The confirmed transactions, and the shapes of `docs/reference/transactions.md`.
 
 use std::collections::{BTreeMap, HashMap};
 

@@ -1,4 +1,4 @@
-//! The script and the history, as `docs/scripts.md` gives them.
+//! The script and the history, as `docs/internals/scripts.md` gives them.
 
 use std::io::BufRead;
 
@@ -39,7 +39,7 @@ pub struct World {
     pub fade_ms: u32,
 }
 
-/// The numbers are those of `docs/protocol.md`.
+/// The numbers are those of `docs/reference/protocol.md`.
 #[derive(Clone, Copy, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Margins {
