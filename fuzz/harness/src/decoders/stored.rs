@@ -193,13 +193,20 @@ fn status_between(frame: &[u8], dice: &mut Dice) -> Option<Vec<u8>> {
 mod tests {
     use super::*;
 
+    /// A replica drops what it cannot read, and otherwise names the sender's run from then on.
     #[test]
     fn a_replica_can_read_a_made_up_status() {
-        let identity = Identity { group: [0; 8], index: 0, size: 3 };
-        let store = Arc::<MemoryStore>::default();
-        let mut machine = Machine::new(identity, store, 1, Tuning::default()).unwrap();
         let status = status_between(&[2, 1, 0, 0], &mut Dice(&[])).unwrap();
-        assert!(machine.receive(1, &status).is_ok());
-        assert!(machine.receive(1, &status[..status.len() - 1]).is_err());
+        let is_read = |frame: &[u8]| {
+            let identity = Identity { group: [0; 8], index: 0, size: 3 };
+            let store = Arc::<MemoryStore>::default();
+            let mut machine = Machine::new(identity, store, 1, Tuning::default()).unwrap();
+            machine.receive(1, frame).unwrap();
+            (0..100).any(|_| {
+                machine.tick();
+                machine.poll().unwrap().frames.iter().any(|(_, it)| it.starts_with(&[1, 2]))
+            })
+        };
+        assert!(is_read(&status) && !is_read(&status[..status.len() - 1]));
     }
 }

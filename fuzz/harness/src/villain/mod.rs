@@ -88,6 +88,8 @@ impl Villain {
                     self.sign(world, route.back(), *step)
                 }
                 Ok(ToPhone::Letter(letter)) => self.release(world, route.back(), &letter),
+                // The wallet has missed its puppet's states, and would repeat its offer for ever.
+                Ok(ToPhone::LookAgain(_)) => self.puppet(route.back()).is_some(),
                 _ => false,
             },
             (Who::Phone(_), Who::Relay(_)) => match codec::decode(message) {
