@@ -460,7 +460,6 @@ by their words, so one that has several subjects stands under only one of them.
 - [9401](9401-towers-say-their-backlog.md) Towers say their backlog
 - [9403](9403-keeping-phones-from-the-towers.md) Keeping phones from the towers was not kept
 - [9461](9461-three-round-trips-at-full-size.md) Three round trips at full size
-- [9660](9660-the-takeover-and-the-brake-at-full-size.md) The takeover and the towers' brake at full size
 
 ## Restores and diaries
 
@@ -783,6 +782,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9191](9191-the-payee-asks-for-time.md) The payee asks for time
 - [9192](9192-a-registrar-that-phones-ask.md) A registrar that phones ask
 - [9440](9440-passes-that-no-phone-carries.md) Passes that no phone carries
+- [9631](9631-a-pass-is-checked-before-a-payroll.md) A pass is checked before a payroll, and three other answers
 
 ## Trunks and funds
 
@@ -1016,6 +1016,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9420](9420-checking-four-replicas.md) Checking four replicas and the towers' late start
 - [9422](9422-receipts-at-full-rate.md) Receipts at full rate
 - [9423](9423-four-replicas-on-real-processes.md) Four replicas, far leaders and late towers on real processes
+- [9630](9630-what-the-0-9-0-archives-hold.md) What the archives of 0.9.0 hold
 
 ## Links
 
@@ -1123,6 +1124,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9362](9362-a-beat-that-stays-short.md) A beat that stays short
 - [9363](9363-no-fat-lto-with-a-profile.md) No fat LTO with a profile
 - [9460](9460-where-the-time-goes-at-full-size.md) Where the time goes at full size
+- [9660](9660-the-takeover-and-the-brake-at-full-size.md) The takeover and the towers' brake at full size
 
 ## Operating
 
@@ -1263,3 +1265,4 @@ by their words, so one that has several subjects stands under only one of them.
 - [2201](2201-a-crate-for-the-simulated-chain.md) A crate for the simulated chain
 - [2400](2400-the-relay-in-parts.md) The relay in parts
 - [2580](2580-the-wallet-in-parts.md) The wallet in parts
+- [9600](9600-a-manual-by-its-readers.md) A manual by its readers
