@@ -47,6 +47,7 @@ mod restores;
 mod returns;
 mod scene;
 mod secrets;
+mod silences;
 mod sitting_payees;
 mod splices;
 mod splits;
