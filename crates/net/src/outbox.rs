@@ -1,5 +1,6 @@
 //! What the owner has asked of one connection: frames to send, and how to end.
 
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::task::Waker;
@@ -35,6 +36,7 @@ struct Queue {
     share: Share,
     ending: Option<Ending>,
     experience: Option<Experience>,
+    address: Option<SocketAddr>,
 }
 
 pub struct Outbox {
@@ -61,6 +63,7 @@ impl Outbox {
                 share,
                 ending: None,
                 experience: None,
+                address: None,
             };
             let (is_proven, source, writable, ended, business) = Default::default();
             Self {
@@ -100,8 +103,14 @@ impl Outbox {
         self.queue().experience
     }
 
-    pub fn note_experience(&self, seen: Experience) {
-        self.queue().experience = Some(seen);
+    /// Where the peer's datagrams come from.
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.queue().address
+    }
+
+    pub fn note_experience(&self, seen: Experience, address: Option<SocketAddr>) {
+        let mut queue = self.queue();
+        (queue.experience, queue.address) = (Some(seen), address);
     }
 
     pub fn source(&self) -> Source {

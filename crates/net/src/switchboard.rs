@@ -250,6 +250,11 @@ impl Switchboard {
         self.table().open.get(&connection)?.experience()
     }
 
+    /// Which of a dial's addresses has answered. `None` unless the connection stands, and has datagrams.
+    pub fn address(&self, connection: ConnectionId) -> Option<SocketAddr> {
+        self.table().open.get(&connection)?.address()
+    }
+
     /// Closes once the frames sent so far are delivered, or after five seconds.
     pub fn close(&self, connection: ConnectionId) {
         self.end(connection, Ending::Close);

@@ -1,6 +1,6 @@
 //! All that lies between wallets and real sockets: coverage, delay, bandwidth and loss.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::iter::zip;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -45,7 +45,8 @@ struct Radio {
     /// Those that the wallet has not closed, nor heard the end of.
     links: Vec<RadioLink>,
     reached_chain: bool,
-    sent_bytes: usize,
+    /// When each input that is on its way arrives.
+    arrivals: VecDeque<Instant>,
     poll_at: Option<Instant>,
 }
 
@@ -56,6 +57,9 @@ struct RadioLink {
     waiting: Option<Vec<Vec<u8>>>,
     up: Window,
     down: Window,
+    /// The replica that has answered.
+    server: Option<SocketAddr>,
+    sent_bytes: usize,
 }
 
 /// The far end of a link: what the server sees.
@@ -180,7 +184,7 @@ impl Air {
             down,
             links,
             reached_chain,
-            sent_bytes: 0,
+            arrivals: VecDeque::new(),
             poll_at,
         };
         self.radios.insert(phone, radio);
@@ -204,9 +208,11 @@ impl Air {
     /// Ends the coverage at once: frames on their way are lost. Returns what it was.
     pub fn uncover(&mut self, phone: Phone, silent: bool) -> Option<Coverage> {
         let radio = self.radios.remove(&phone)?;
-        self.savings.on_sleep(phone, radio.sent_bytes, Instant::now());
         self.end_pipe(&radio, if silent { Ending::Silent } else { Ending::Reset });
         for link in &radio.links {
+            if let Some(server) = link.server {
+                self.savings.on_sleep((phone, server), link.sent_bytes, Instant::now());
+            }
             match self.forget((radio.stay, link.id)) {
                 Some(connection) if silent => self.switchboard.abandon(connection),
                 Some(connection) => self.switchboard.close(connection),
@@ -232,15 +238,22 @@ impl Air {
                     true => (coverage.round_trip(), Window::default()),
                     false => {
                         // A relay vouches for the greeting of a phone that answers its greetings.
-                        let answer_bytes = first_answer_bytes(hello.len(), outlook)
-                            .max(WINDOW_BYTES)
-                            + self.savings.take(phone, now);
+                        let answer_bytes =
+                            first_answer_bytes(hello.len(), outlook).max(WINDOW_BYTES);
                         (Duration::ZERO, Window::starting_with(answer_bytes))
                     }
                 };
                 let due = radio.up.carry_frame(&coverage, now, bytes) + connecting;
                 let (waiting, up) = (Some(Vec::new()), Window::default());
-                radio.links.push(RadioLink { id: link, peer: peer_key, waiting, up, down });
+                radio.links.push(RadioLink {
+                    id: link,
+                    peer: peer_key,
+                    waiting,
+                    up,
+                    down,
+                    server: None,
+                    sent_bytes: 0,
+                });
                 self.sockets.insert((stay, link), Socket::default());
                 let addresses = addresses.into_iter().map(|it| through(radio.pipe, it)).collect();
                 let dial = Dial { addresses, own_key, peer_key, hello, limits: Limits::phones() };
@@ -287,10 +300,10 @@ impl Air {
     /// Does not count against `cut_after`.
     pub fn send(&mut self, phone: Phone, id: LinkId, bytes: Vec<u8>) {
         let Some(radio) = self.radios.get_mut(&phone) else { return };
-        radio.sent_bytes += bytes.len();
         match radio.links.iter_mut().find(|link| link.id == id) {
             Some(RadioLink { waiting: Some(waiting), .. }) => waiting.push(bytes),
-            Some(RadioLink { up, .. }) => {
+            Some(RadioLink { up, sent_bytes, .. }) => {
+                *sent_bytes += bytes.len();
                 let due = radio.up.carry_within(up, &radio.coverage, Instant::now(), bytes.len());
                 let key = (radio.stay, id);
                 self.schedule(due, Step::Send(key, bytes));
@@ -313,6 +326,13 @@ impl Air {
             let stay = radio.stay;
             self.schedule(due, Step::Poll(stay));
         }
+    }
+
+    /// Whether a further input has reached the phone by now. A script that counts frames gets an answer
+    /// to each.
+    pub fn has_more_for(&self, phone: Phone, now: Instant) -> bool {
+        let radio = self.radios.get(&phone).filter(|it| it.coverage.cut_after.is_none());
+        radio.and_then(|it| it.arrivals.front()).is_some_and(|&due| due <= now)
     }
 
     pub fn next_due(&self) -> Option<Instant> {
@@ -371,6 +391,7 @@ impl Air {
 
     fn arrive(&mut self, stay: Stay, input: Input) -> Option<Arrival> {
         let (radio, mut is_last) = (self.radio(stay)?, false);
+        radio.arrivals.pop_front();
         match input {
             Input::Frame { link, .. } => {
                 let waiting = radio.link(link)?.waiting.take();
@@ -414,9 +435,12 @@ impl Air {
             Event::Frame { connection, bytes } => {
                 let key @ (stay, link) = *self.owners.get(&connection)?;
                 let socket = self.sockets.get_mut(&key)?;
-                socket.answered = true;
+                let is_first = !std::mem::replace(&mut socket.answered, true);
                 if socket.close_when_answered {
                     self.schedule(Instant::now(), Step::Close(key));
+                }
+                if is_first {
+                    self.note_server(key, connection);
                 }
                 self.send_down(stay, bytes.len(), Input::Frame { link, bytes })
             }
@@ -429,8 +453,18 @@ impl Air {
         }
     }
 
+    fn note_server(&mut self, (stay, id): LinkKey, connection: ConnectionId) -> Option<()> {
+        let server = self.switchboard.address(connection)?;
+        let saved_bytes = self.savings.take((stay.0, server), Instant::now());
+        let link = self.radio(stay)?.link(id)?;
+        link.server = Some(server);
+        link.down.add_to_first_flight(saved_bytes);
+        Some(())
+    }
+
     fn send_down(&mut self, stay: Stay, bytes: usize, input: Input) -> Option<()> {
-        let (Radio { coverage, down, links, .. }, now) = (self.radio(stay)?, Instant::now());
+        let (Radio { coverage, down, links, arrivals, .. }, now) =
+            (self.radio(stay)?, Instant::now());
         let due = match input {
             Input::Frame { link, .. } => {
                 let link = links.iter_mut().find(|open| open.id == link)?;
@@ -438,6 +472,7 @@ impl Air {
             }
             _ => down.carry_frame(coverage, now, bytes),
         };
+        arrivals.push_back(due);
         self.schedule(due, Step::Arrive(stay, input));
         Some(())
     }

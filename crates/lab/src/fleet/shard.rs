@@ -231,7 +231,14 @@ impl Shard {
         {
             self.wallet(phone).note_experience(link, seen);
         }
-        input.into_iter().for_each(|input| self.handle(phone, input));
+        if let Some(input) = input {
+            self.handle(phone, input);
+            // A phone's own driver also takes in all that waits, and then has one turn.
+            let now = Instant::now();
+            if self.air.has_more_for(phone, now) {
+                return self.air.poll_at(phone, now);
+            }
+        }
         self.turn(phone, is_last);
     }
 

@@ -1,6 +1,7 @@
 //! The round trips that a connection takes to get much across, for links of frames.
 
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use tallyfern_net::datagram::{AMPLIFICATION, MAX_KBIT_S, MAX_WINDOW_BYTES, WINDOW_BYTES};
@@ -36,6 +37,10 @@ impl Window {
         Self { leaves: None, used: 0, first_bytes, flight: 0 }
     }
 
+    pub fn add_to_first_flight(&mut self, bytes: usize) {
+        self.first_bytes += bytes;
+    }
+
     /// When the last byte of a frame that is sent `now` can leave.
     pub fn admit(&mut self, now: Instant, bytes: usize, link: &Link) -> Instant {
         let round_trip = Duration::from_millis(link.rtt_ms.into());
@@ -61,23 +66,24 @@ impl Window {
     }
 }
 
-/// How much more a relay vouches for in the greeting of a busy payee that has only napped.
+/// How much more a relay vouches for in the greeting of a busy payee that has only napped. The count is
+/// in the leader's memory, so a new leader knows nothing of it.
 #[derive(Default)]
-pub(super) struct Savings(HashMap<Phone, (Instant, usize)>);
+pub(super) struct Savings(HashMap<(Phone, SocketAddr), (Instant, usize)>);
 
 impl Savings {
     /// A payee that has sent less is shown no more letters than a first window holds.
-    pub fn on_sleep(&mut self, phone: Phone, sent_bytes: usize, now: Instant) {
+    pub fn on_sleep(&mut self, ends: (Phone, SocketAddr), sent_bytes: usize, now: Instant) {
         if sent_bytes > 4 * WINDOW_BYTES {
             let bytes = (AMPLIFICATION * sent_bytes).min(MAX_WINDOW_BYTES);
             // The datagrams' headers take a sixth of it.
-            self.0.insert(phone, (now, bytes * 5 / 6 - WINDOW_BYTES));
+            self.0.insert(ends, (now, bytes * 5 / 6 - WINDOW_BYTES));
         }
     }
 
-    pub fn take(&mut self, phone: Phone, now: Instant) -> usize {
+    pub fn take(&mut self, ends: (Phone, SocketAddr), now: Instant) -> usize {
         let is_nap = |(slept, _): &(Instant, usize)| now <= *slept + Duration::from_millis(NAP_MS);
-        self.0.remove(&phone).filter(is_nap).map_or(0, |(_, bytes)| bytes)
+        self.0.remove(&ends).filter(is_nap).map_or(0, |(_, bytes)| bytes)
     }
 }
 
@@ -97,6 +103,14 @@ mod tests {
         let sizes = [2000, WINDOW_BYTES, MAX_WINDOW_BYTES - WINDOW_BYTES, 1];
         assert_eq!(waits_ms(1000, 1000, sizes), [0, 1000, 1248, 2000]);
         assert_eq!(waits_ms(0, 1000, sizes), [0; 4]);
+    }
+
+    #[test]
+    fn only_the_leader_that_a_payee_has_talked_to_vouches_for_more() {
+        let (mut savings, now) = (Savings::default(), Instant::now());
+        let [old, new] = [1, 2].map(|port| (7, SocketAddr::from(([127, 0, 0, 1], port))));
+        savings.on_sleep(old, 100_000, now);
+        assert_eq!([new, old, old].map(|ends| savings.take(ends, now)), [0, 235_000, 0]);
     }
 
     #[test]
