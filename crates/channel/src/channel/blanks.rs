@@ -6,7 +6,7 @@
 
 use tallyfern_wire::channel::{Changes, Side, Step};
 use tallyfern_wire::crypto::Signature;
-use tallyfern_wire::{Amount, RevocationHash, StateNumber};
+use tallyfern_wire::{Amount, PaymentHash, RevocationHash, StateNumber};
 
 use super::drafts::Updates;
 use super::{Channel, Examined, Pending, Turn};
@@ -23,6 +23,12 @@ impl Channel {
 
     pub fn has_blank_draft(&self) -> bool {
         self.updates.draft().is_some_and(|draft| draft.next.is_blank)
+    }
+
+    /// The payments in the blank draft, if there is one.
+    pub fn blank_drafts_hashes(&self) -> impl Iterator<Item = &PaymentHash> {
+        let blank = self.updates.draft().filter(|draft| draft.next.is_blank);
+        blank.into_iter().flat_map(|draft| draft.next.state.claimed_hashes())
     }
 
     /// The last of the live states, with its signatures.

@@ -17,5 +17,6 @@ mod releases;
 mod room;
 mod scene;
 mod short_way;
+mod slow_relays;
 mod syncs;
 mod waits;

@@ -1,6 +1,7 @@
 //! A payee that claims hundreds of payments in each round trip, over a nap and a change of leader.
 
 use tallyfern_sim::{Action, Death, Party, Shape, World};
+use tallyfern_wallet::Expiry;
 use tallyfern_wire::phone::{ToPhone, ToRelay};
 
 use crate::scene::*;
@@ -58,4 +59,44 @@ fn a_new_leader_shows_all_the_letters_of_a_large_claim_so_that_it_is_not_cancell
     });
     wait(&mut world, |world| shown!(world, PAYEE, Received) == 2 * BATCH);
     finish_with_no_close(&mut world);
+}
+
+#[test]
+fn a_draft_that_was_signed_before_a_nap_is_backed_though_a_backlog_has_come_since() {
+    let mut world = busy_world(1);
+    world.run_for(2 * RTT_MS);
+    world.sleep(PAYEE);
+    // Their lives are longer, so they are last in the mailbox.
+    let longer = Expiry::After(2 * 43_200);
+    (0..30).for_each(|_| _ = world.pay(PAYER, PAYEE, 100, longer).unwrap());
+    wait(&mut world, |world| shown!(world, PAYER, Saved) == BATCH + 30);
+    sign_unheard(&mut world);
+    assert!(world.hosted_channel(PAYEE).has_blank_draft());
+    save_batch(&mut world);
+    world.wake(PAYEE);
+    wait(&mut world, |world| shown!(world, PAYEE, Received) == 2 * BATCH + 30);
+    assert_eq!(world.leader_status(1).claims.missed, 0);
+    finish_with_no_close(&mut world);
+}
+
+fn stream(world: &mut World, for_ms: u64) {
+    for _ in 0..for_ms / 50 {
+        (0..10).for_each(|_| _ = world.pay(PAYER, PAYEE, 100, DAY).unwrap());
+        world.run_for(50);
+    }
+}
+
+#[test]
+fn a_takeover_costs_a_busy_payee_no_blank_draft() {
+    let mut world = busy_world(3);
+    let payers_leader = world.leader(0).unwrap();
+    for replica in (0..3).map(|it| Party::Replica(1, it)) {
+        world.delay(payers_leader, replica, 40);
+        world.delay(replica, payers_leader, 40);
+    }
+    stream(&mut world, 3000);
+    world.kill(world.leader(1).unwrap(), Death::PowerCut);
+    stream(&mut world, 3000);
+    let claims = world.leader_status(1).claims;
+    assert!(claims.short > 0 && (claims.long, claims.missed) == (0, 0), "{claims:?}");
 }

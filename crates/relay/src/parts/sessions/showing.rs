@@ -113,6 +113,8 @@ pub(crate) struct Showing {
     rotation: (u64, usize),
     /// In the line, and to be shown before the rest.
     favoured: Option<LetterRank>,
+    /// In the line, and in a state that the phone has signed. The last is shown first.
+    resumed: Vec<LetterRank>,
     /// `None` until it is known.
     pub(super) round_trip_ms: Option<u64>,
     /// How many more crowded letters go in small batches.
@@ -132,11 +134,18 @@ pub(crate) struct Showing {
 }
 
 impl Showing {
-    /// Starts again, on the same link. `in_claims` of the letters are in a claim lock already.
-    pub fn afresh(&self, line: BTreeSet<LetterRank>, appetite: Appetite, in_claims: usize) -> Self {
+    /// Starts again, on the same link. The `resumed` letters are in a claim lock already, which fails
+    /// unless the phone has them all. So they are shown first.
+    pub fn afresh(
+        &self,
+        line: BTreeSet<LetterRank>,
+        appetite: Appetite,
+        mut resumed: Vec<LetterRank>,
+    ) -> Self {
         let Self { round_trip_ms, most, .. } = *self;
-        let backlog = line.len();
-        Self { line, appetite, round_trip_ms, most, in_claims, backlog, ..Self::default() }
+        let (backlog, in_claims) = (line.len(), resumed.len());
+        resumed.reverse();
+        Self { line, resumed, appetite, round_trip_ms, most, in_claims, backlog, ..Self::default() }
     }
 
     pub fn show_at_most(&mut self, letters: u16) {
@@ -312,7 +321,8 @@ impl Showing {
 
     /// The letter to send now, if one waits and has a place.
     pub fn show_next(&mut self) -> Option<PaymentHash> {
-        let favoured = self.favoured.take();
+        while self.resumed.pop_if(|it| !self.line.contains(it)).is_some() {}
+        let favoured = self.favoured.take().or(self.resumed.last().copied());
         let [front, crowded, aside] = self.heads();
         let sure = SURE_PLACES.min(self.places() / 4);
         let by_right = [
@@ -435,7 +445,7 @@ mod tests {
     }
 
     fn on_a_wide_link(line: BTreeSet<LetterRank>) -> Showing {
-        let mut showing = Showing::default().afresh(line, Appetite::default(), 0);
+        let mut showing = Showing::default().afresh(line, Appetite::default(), Vec::new());
         showing.show_at_most(u16::MAX);
         showing
     }
@@ -488,7 +498,7 @@ mod tests {
     #[test]
     fn a_link_gets_few_letters_until_it_has_proved_itself_and_a_flood_not_all_of_them() {
         let line = (0..3000).map(|it| rank(it > 0, it)).collect();
-        let mut showing = Showing::default().afresh(line, Appetite::default(), 0);
+        let mut showing = Showing::default().afresh(line, Appetite::default(), Vec::new());
         let first = show_all(&mut showing);
         assert!(first.len() == FIRST_PLACES && first.contains(&rank(false, 0).2));
         showing.round_trip_ms = Some(2000);
@@ -503,7 +513,7 @@ mod tests {
         let appetite = on_a_wide_link(BTreeSet::new()).count_claimed(400, 0);
         for (woke_ms, places) in [(NAP_MS, USUAL_PLACES), (NAP_MS + 1, FIRST_PLACES)] {
             let line = (0..3000).map(|it| rank(false, it)).collect();
-            let mut showing = Showing::default().afresh(line, appetite.at(woke_ms), 0);
+            let mut showing = Showing::default().afresh(line, appetite.at(woke_ms), Vec::new());
             assert_eq!(show_all(&mut showing).len(), places);
         }
     }

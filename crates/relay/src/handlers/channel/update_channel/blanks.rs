@@ -58,7 +58,7 @@ impl UpdateChannelHandler<'_> {
         changes: Changes,
     ) {
         let session = &mut self.sessions[&connection];
-        session.letters_mut().stop_awaiting_backing();
+        session.letters_mut().on_blank_drafted();
         let planned =
             self.channels.update(&tag).plan_blank_draft(changes, session.agenda().hash_ahead());
         planned.expect("every part was checked against the channel's rules");
@@ -88,6 +88,7 @@ impl UpdateChannelHandler<'_> {
                 self.gauges.claims_mut().short += 1;
                 self.sessions[&connection].letters_mut().on_blank_backed();
             }
+            Backing::Late => self.gauges.claims_mut().missed += 1,
             Backing::Missed => {
                 self.gauges.claims_mut().missed += 1;
                 self.sessions[&connection].letters_mut().on_blank_failed(self.context.now_ms);

@@ -15,6 +15,8 @@ pub(crate) enum Backing {
     /// Its letters are now in its claim locks.
     Given,
     Awaited,
+    /// Some lock has not come in time.
+    Late,
     Missed,
 }
 
@@ -27,21 +29,10 @@ impl ClaimLettersHandler<'_> {
         most: Amount,
         is_behind_claim: bool,
     ) -> Vec<ClaimLock> {
-        let (session, now_ms) = (&self.sessions[&connection], self.context.now_ms);
-        let (letters, mailbox) = (session.letters(), self.mail.mailbox(session.phone()));
-        // A busy payee's next draft comes soon, and the latest letters' locks would hold this one up.
-        let least_age_ms =
-            if is_behind_claim && session.is_ready() { self.usual_lock_ms() } else { 0 };
-        let likely = session.likely_letters(least_age_ms, now_ms).unwrap_or_default();
-        let may_get_lock = |it: &&Mail| {
-            letters.is_ready(it.letter.face)
-                || (self.peers.reaches(it.origin, now_ms) && !letters.is_doubted(it.origin))
-        };
-        let free = likely.iter().filter_map(|it| mailbox.get(it)).filter(|it| it.claim.is_none());
-        let mut faces = Vec::from_iter(free.filter(may_get_lock).map(|it| it.letter.face));
-        // An urgent letter must not wait behind a miss, and a sale's notes go only together.
-        let is_plain = |it: &Face| self.has_blank_lead(*it) && !letters.is_in_a_sale(&it.hash);
-        if !faces.iter().all(is_plain) {
+        let session = &self.sessions[&connection];
+        let letters = session.letters();
+        let mut faces = self.timely_faces(connection, is_behind_claim && session.is_ready());
+        if !faces.iter().all(|&it| self.is_plain(connection, it)) {
             return Vec::new();
         }
         faces.sort_by_key(|it| it.expiry);
@@ -67,9 +58,36 @@ impl ClaimLettersHandler<'_> {
         batch.into_locks().into_iter().map(finish).collect()
     }
 
-    fn has_blank_lead(&self, face: Face) -> bool {
+    /// The payments whose locks would not hold the others up. If the next draft `follows_soon`, those
+    /// are the ones that should be locked when the phone's signature comes.
+    fn timely_faces(&self, connection: ConnectionId, follows_soon: bool) -> Vec<Face> {
+        let (session, now_ms) = (&self.sessions[&connection], self.context.now_ms);
+        let (letters, mailbox) = (session.letters(), self.mail.mailbox(session.phone()));
+        let likely = session.likely_letters(now_ms).unwrap_or_default();
+        let is_locked = |it: &Mail| letters.is_ready(it.letter.face);
+        let may_get_lock =
+            |it: &Mail| self.peers.reaches(it.origin, now_ms) && !letters.shuns(it.origin, now_ms);
+        let likely = likely.iter().filter_map(|(hash, &ms)| Some((mailbox.get(hash)?, ms)));
+        let likely =
+            likely.filter(|(it, _)| it.claim.is_none() && (is_locked(it) || may_get_lock(it)));
+        let (usual_ms, round_trip_ms) = (self.usual_lock_ms(), session.presence().round_trip_ms());
+        let spare_ms = if follows_soon { 0 } else { letters.lock_wait_ms(usual_ms) };
+        let due_ms = now_ms + round_trip_ms + spare_ms;
+        let (timely, late): (Vec<_>, _) = likely.partition(|(it, released_ms)| {
+            let lock_ms = self.peers.lock_times().expected_ms(it.origin, now_ms);
+            released_ms + lock_ms.max(usual_ms.min(round_trip_ms)) <= due_ms
+                || is_locked(it)
+                || !self.is_plain(connection, it.letter.face)
+        });
+        let chosen = if timely.is_empty() && !follows_soon { late } else { timely };
+        chosen.into_iter().map(|(it, _)| it.letter.face).collect()
+    }
+
+    /// An urgent letter must not wait behind a miss, and a sale's notes go only together.
+    fn is_plain(&self, connection: ConnectionId, face: Face) -> bool {
         self.chain.height() + self.settings.blank_lead_blocks
             <= self.settings.margins().cutoff(face.expiry)
+            && !self.sessions[&connection].letters().is_in_a_sale(&face.hash)
     }
 
     /// R2: takes all the payments of a blank draft once each has its lock upstream.
@@ -84,11 +102,8 @@ impl ClaimLettersHandler<'_> {
         };
         let (session, now_ms) = (&self.sessions[&connection], self.context.now_ms);
         let (phone, letters) = (session.phone(), session.letters());
-        // In a later session the phone repeats its signature ahead of its releases.
-        let may_come = |face: &Face| {
-            letters.expects_lock(&face.hash)
-                || (!session.is_ready() && session.shown().has(&face.hash))
-        };
+        let may_come =
+            |it: &Face| letters.expects_lock(&it.hash) || letters.awaits_release(&it.hash);
         let (locked, lacking): (Vec<Face>, Vec<Face>) =
             faces.into_iter().partition(|&it| letters.is_ready(it));
         if !lacking.iter().all(may_come)
@@ -111,10 +126,17 @@ impl ClaimLettersHandler<'_> {
             return Backing::Awaited;
         }
         let due_ms = letters.backing_due_ms(are_held_up, usual_ms, now_ms);
-        match self.effects.is_due(due_ms, Timer::Session(connection)) {
-            true => Backing::Missed,
-            false => Backing::Awaited,
+        let lacks_release = lacking.iter().any(|it| letters.awaits_release(&it.hash));
+        let releases_due_ms = letters.releases_due_ms().filter(|_| lacks_release);
+        if releases_due_ms.is_some_and(|ms| self.effects.is_due(ms, Timer::Session(connection))) {
+            return Backing::Missed;
         }
+        if !self.effects.is_due(due_ms, Timer::Session(connection)) {
+            return Backing::Awaited;
+        }
+        let late = lacking.iter().filter_map(|it| self.mail.get((phone, it.hash)));
+        late.for_each(|it| letters.on_late_lock(it.origin, now_ms));
+        Backing::Late
     }
 
     /// `None` if the locks no longer fit their letters. Others may have taken the hashes (R31), and

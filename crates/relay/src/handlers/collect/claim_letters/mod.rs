@@ -6,6 +6,7 @@ mod sales;
 
 use std::collections::BTreeSet;
 
+use tallyfern_channel::Channel;
 use tallyfern_wire::limits::NAP_MS;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::ToPeer;
@@ -24,7 +25,12 @@ impl ClaimLettersHandler<'_> {
     pub fn show_mailbox(&mut self, connection: ConnectionId) {
         let phone = self.sessions[&connection].phone();
         let mail = self.mail.of(phone).filter(|mail| mail.is_waiting());
-        let in_claims = mail.clone().filter(|mail| mail.claim.is_some()).count();
+        let claimed = mail.clone().filter(|mail| mail.claim.is_some());
+        let channel = self.sessions[&connection].tag().and_then(|tag| self.channels.open(&tag));
+        let blank = channel.into_iter().flat_map(Channel::blank_drafts_hashes);
+        let blank = blank.filter_map(|&hash| self.mail.get((phone, hash)));
+        let resumed = claimed.chain(blank.filter(|it| it.is_waiting() && it.claim.is_none()));
+        let resumed = Vec::from_iter(resumed.map(Mail::rank));
         let waiting: BTreeSet<_> = mail.map(Mail::rank).collect();
         self.gauges.on_greeted(connection, waiting.len());
         for &(.., hash) in &waiting {
@@ -34,11 +40,11 @@ impl ClaimLettersHandler<'_> {
         let now_ms = self.context.now_ms;
         let mut appetite = self.sessions.take_appetite(&phone).at(now_ms);
         if !self.pace.has_led_for(NAP_MS, now_ms) {
-            appetite = appetite.or_of_claims(in_claims, now_ms);
+            appetite = appetite.or_of_claims(resumed.len(), now_ms);
         }
         let drafted = self.sessions[&connection].letters().notes();
         let locked =
-            self.sessions[&connection].letters_mut().start_afresh(waiting, appetite, in_claims);
+            self.sessions[&connection].letters_mut().start_afresh(waiting, appetite, resumed);
         self.announce_letters(connection);
         if drafted.iter().all(|it| self.sessions[&connection].shown().has(&it.hash)) {
             self.keep_drafted_sales(connection, drafted.iter().map(|it| it.hash));
@@ -159,6 +165,7 @@ impl ClaimLettersHandler<'_> {
             for (Face { hash, .. }, token, origin, _) in due {
                 let link = self.peers.link_to(origin).expect("only releases that can go are due");
                 let release = Release { hash, token };
+                self.peers.lock_times_mut().on_release(origin, now_ms);
                 match self.sessions[&connection].letters_mut().on_sent(hash, link, usual_ms, now_ms)
                 {
                     true => self.peers.pass_on(origin, ToPeer::Release(release)),

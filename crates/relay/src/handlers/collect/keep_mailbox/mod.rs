@@ -36,7 +36,7 @@ impl KeepMailboxHandler<'_> {
         if let Some(session) =
             self.sessions.touch_phone(&payee).filter(|session| !session.letters().is_ready(face))
         {
-            session.letters_mut().doubt(origin);
+            session.letters_mut().doubt(origin, self.context.now_ms);
             session.letters_mut().try_again(face.hash, at_ms);
             if locked {
                 session.letters_mut().on_locked(face);
@@ -194,6 +194,7 @@ impl KeepMailboxHandler<'_> {
 
     /// An irrevocable lock has arrived. Tells whether the relay keeps it for a claim.
     pub fn on_upstream_lock(&mut self, origin: RelayId, face: Face, trunk: Option<Tag>) -> bool {
+        self.peers.lock_times_mut().on_answer(origin);
         let fits = |mail: &&Mail| {
             mail.letter.face == face
                 && mail.is_waiting()
