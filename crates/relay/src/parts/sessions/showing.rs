@@ -120,6 +120,8 @@ pub(crate) struct Showing {
     /// How many more crowded letters go in small batches.
     shared_letters: usize,
     appetite: Appetite,
+    /// The places that it had earned before this session.
+    places_before: usize,
     /// What the phone has said that its link can carry.
     most: Option<usize>,
     in_claims: usize,
@@ -145,7 +147,9 @@ impl Showing {
         let Self { round_trip_ms, most, .. } = *self;
         let (backlog, in_claims) = (line.len(), resumed.len());
         resumed.reverse();
-        Self { line, resumed, appetite, round_trip_ms, most, in_claims, backlog, ..Self::default() }
+        let known =
+            Self { round_trip_ms, most, places_before: appetite.places(), ..Self::default() };
+        Self { line, resumed, appetite, in_claims, backlog, ..known }
     }
 
     pub fn show_at_most(&mut self, letters: u16) {
@@ -236,7 +240,11 @@ impl Showing {
         match (self.most, self.round_trip_ms) {
             _ if self.is_starting_small() && self.has_batched => FIRST_PLACES - FIRST_BATCH,
             _ if self.is_starting_small() => FIRST_PLACES,
-            (Some(most), _) => (BATCHES_SHOWN * most).min(earned.max(USUAL_PLACES)),
+            // After a nap its backlog fills two states, and the third's letters must be out by then.
+            (Some(most), _) if earned.max(self.places_before) > USUAL_PLACES => {
+                (BATCHES_SHOWN * most).min(MAX_ANNOUNCED_LETTERS)
+            }
+            (Some(most), _) => (BATCHES_SHOWN * most).min(USUAL_PLACES),
             (None, Some(_)) => earned.max(LEAST_PLACES + self.in_claims.min(RESUMED_PLACES)),
             (None, None) => earned.max(self.first_places() + self.in_claims.min(RESUMED_PLACES)),
         }
@@ -506,6 +514,17 @@ mod tests {
         showing.show_at_most(0);
         assert!(!showing.count_claimed(LEAST_PLACES, 0).is_worth_keeping());
         assert_eq!(show_all(&mut showing), []);
+    }
+
+    #[test]
+    fn the_busiest_payee_is_shown_more_after_its_greeting_though_its_first_claim_is_small() {
+        let appetite = on_a_wide_link(BTreeSet::new()).count_claimed(1500, 0);
+        let line = (0..9000).map(|it| rank(false, it)).collect();
+        let mut showing = Showing::default().afresh(line, appetite, Vec::new());
+        assert_eq!(show_all(&mut showing).len(), 3000);
+        showing.show_at_most(u16::MAX);
+        showing.count_claimed(80, 8000);
+        assert_eq!(show_all(&mut showing).len(), MAX_ANNOUNCED_LETTERS - 3000);
     }
 
     #[test]
