@@ -1,6 +1,6 @@
 //! The numbers and the passes, in SQLite. Memory holds only its cache of pages, however many they are.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rusqlite::{Connection, OpenFlags, OptionalExtension, TransactionBehavior, params};
@@ -11,8 +11,10 @@ use tallyfern_wire::name::Name;
 use tallyfern_wire::number::Number;
 use tallyfern_wire::request::PaymentRequest;
 
+use crate::Backup;
 use crate::folder::Config;
 
+pub(crate) const FILE: &str = "numbers.db";
 const VERSION: u8 = 1;
 /// `holder` is the wallet's link key. `asked` has the numbers that each caller has looked up, by day.
 const SCHEMA: &str = "
@@ -44,7 +46,9 @@ const SCHEMA: &str = "
         is_due INTEGER NOT NULL,
         PRIMARY KEY (holder, relay)
     ) STRICT, WITHOUT ROWID;
-    CREATE INDEX IF NOT EXISTS seats_due ON seats (relay) WHERE is_due;";
+    CREATE INDEX IF NOT EXISTS seats_due ON seats (relay) WHERE is_due;
+    CREATE TABLE IF NOT EXISTS changes (count INTEGER NOT NULL, birth BLOB NOT NULL) STRICT;
+    INSERT INTO changes SELECT 0, x'' WHERE NOT EXISTS (SELECT * FROM changes);";
 /// Each question counts its caller's rows of the day.
 const MAX_LOOKUPS_A_DAY: u32 = 100_000;
 const LOCK_WAIT: Duration = Duration::from_secs(8);
@@ -62,6 +66,19 @@ pub enum BookError {
     NoPass,
     #[error("the book cannot be used: {0}")]
     Storage(#[from] rusqlite::Error),
+    #[error("the book's mark cannot be used: {0}")]
+    Mark(#[from] std::io::Error),
+    #[error(
+        "this is a copy of the registrar's book, so it may name a number's old owner or lack a \
+         suspension. Run `tallyfern registrar recover`, with --complete only if the original had \
+         stopped for good when this was copied"
+    )]
+    Copy,
+    #[error(
+        "this book lacks changes that the registrar has made, so it may name a number's old owner or \
+         lack a suspension. Put the latest one back, or run `tallyfern registrar recover`"
+    )]
+    Old,
 }
 
 pub(crate) fn invalid(cause: impl ToString) -> BookError {
@@ -94,23 +111,31 @@ pub(crate) type Row = (Name, Vec<u8>);
 pub struct Book {
     pub(crate) connection: Connection,
     pub(crate) config: Config,
+    pub(crate) folder: PathBuf,
 }
 
 impl Book {
-    pub(crate) fn create(path: &Path) -> Result<(), BookError> {
-        let connection = Connection::open(path)?;
+    pub(crate) fn create(folder: &Path, config: Config) -> Result<(), BookError> {
+        let connection = Connection::open(folder.join(FILE))?;
         connection.pragma_update(None, "journal_mode", "WAL")?;
         connection.execute_batch(SCHEMA)?;
-        Ok(connection.pragma_update(None, "user_version", VERSION)?)
+        connection.pragma_update(None, "user_version", VERSION)?;
+        Self::open_unchecked(folder, config)?.mark_anew(Backup::MayLackChanges)
+    }
+
+    pub(crate) fn open(folder: &Path, config: Config) -> Result<Self, BookError> {
+        let mut book = Self::open_unchecked(folder, config)?;
+        book.check_mark().map(|()| book)
     }
 
     /// A lost file is not made anew, as an empty book would call every number unknown.
-    pub(crate) fn open(path: &Path, config: Config) -> Result<Self, BookError> {
-        let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+    pub(crate) fn open_unchecked(folder: &Path, config: Config) -> Result<Self, BookError> {
+        let connection =
+            Connection::open_with_flags(folder.join(FILE), OpenFlags::SQLITE_OPEN_READ_WRITE)?;
         connection.busy_timeout(LOCK_WAIT)?;
         connection.pragma_update(None, "synchronous", "FULL")?;
         match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
-            VERSION => Ok(Self { connection, config }),
+            VERSION => Ok(Self { connection, config, folder: folder.into() }),
             other => Err(invalid(format!(
                 "it has format version {other}, and this release reads version {VERSION}"
             ))),
@@ -145,33 +170,36 @@ impl Book {
             self.check(new).map_err(|cause| invalid(format!("{number}: {cause}")))
         };
         let checked = entries.iter().map(check).collect::<Result<Vec<_>, _>>()?;
-        let writing = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        let mut new_count = 0;
-        for ((number, new), (name, invoice)) in entries.iter().zip(checked) {
-            let mut stored =
-                writing.prepare_cached("SELECT invoice FROM numbers WHERE number = ?")?;
-            let stored: Option<Vec<u8>> =
-                stored.query_row([number.digits()], |row| row.get(0)).optional()?;
-            let is_own = |bytes: &Vec<u8>| {
-                Invoice::from_bytes(bytes)
-                    .is_ok_and(|it| it.payee.payment_key == invoice.payee.payment_key)
-            };
-            if !new.replace && !stored.iter().all(is_own) {
-                return Err(BookError::Taken(*number));
+        self.change(|writing| {
+            let mut new_count = 0;
+            for ((number, new), (name, invoice)) in entries.iter().zip(checked) {
+                let mut stored =
+                    writing.prepare_cached("SELECT invoice FROM numbers WHERE number = ?")?;
+                let stored: Option<Vec<u8>> =
+                    stored.query_row([number.digits()], |row| row.get(0)).optional()?;
+                let is_own = |bytes: &Vec<u8>| {
+                    Invoice::from_bytes(bytes)
+                        .is_ok_and(|it| it.payee.payment_key == invoice.payee.payment_key)
+                };
+                if !new.replace && !stored.iter().all(is_own) {
+                    return Err(BookError::Taken(*number));
+                }
+                new_count += usize::from(stored.is_none());
+                let (holder, name, bytes) =
+                    (invoice.payee.phone.0, name.to_string(), invoice.to_bytes());
+                let row = params![number.digits(), holder, name, bytes, new.lookups_a_day];
+                writing
+                    .prepare_cached("REPLACE INTO numbers VALUES (?, ?, ?, ?, ?)")?
+                    .execute(row)?;
             }
-            new_count += usize::from(stored.is_none());
-            let (holder, name, bytes) =
-                (invoice.payee.phone.0, name.to_string(), invoice.to_bytes());
-            let row = params![number.digits(), holder, name, bytes, new.lookups_a_day];
-            writing.prepare_cached("REPLACE INTO numbers VALUES (?, ?, ?, ?, ?)")?.execute(row)?;
-        }
-        Ok(writing.commit().map(|()| new_count)?)
+            Ok(new_count)
+        })
     }
 
     /// Safe to repeat.
     pub fn remove(&mut self, number: Number) -> Result<(), BookError> {
-        self.connection.execute("DELETE FROM numbers WHERE number = ?", [number.digits()])?;
-        Ok(())
+        let remove = "DELETE FROM numbers WHERE number = ?";
+        self.change(|book| Ok(book.execute(remove, [number.digits()]).map(drop)?))
     }
 
     pub fn get(&self, number: Number) -> Result<Option<Entry>, BookError> {
@@ -247,9 +275,8 @@ mod tests {
     fn strangers_share_one_limit_however_many_keys_they_make_and_it_ends_with_the_day() {
         let dir = tempfile::tempdir().unwrap();
         let config = Config::new(VerifyKey([1; 32]), "a:1", dialling_of("KE").unwrap());
-        let path = dir.path().join("book");
-        Book::create(&path).unwrap();
-        let mut book = Book::open(&path, config).unwrap();
+        Book::create(dir.path(), config.clone()).unwrap();
+        let mut book = Book::open(dir.path(), config).unwrap();
         let mut answered = |key: u8, first: u32, day: u64| {
             let numbers = (first..first + 256).map(|it| book.number(&format!("5{it:05}")).unwrap());
             let numbers = Vec::from_iter(numbers);

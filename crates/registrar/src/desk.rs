@@ -27,7 +27,9 @@ impl From<BookError> for (StatusCode, String) {
             BookError::Invalid(_) => StatusCode::UNPROCESSABLE_ENTITY,
             BookError::Taken(_) => StatusCode::CONFLICT,
             BookError::Unlisted(_) | BookError::NoPass => StatusCode::NOT_FOUND,
-            BookError::Storage(_) => StatusCode::INTERNAL_SERVER_ERROR,
+            BookError::Storage(_) | BookError::Mark(_) | BookError::Copy | BookError::Old => {
+                StatusCode::INTERNAL_SERVER_ERROR
+            }
         };
         (status, error.to_string())
     }

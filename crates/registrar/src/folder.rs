@@ -1,12 +1,12 @@
 //! A registrar's files: its settings, its key, the token of its HTTP interface, the directory and the book.
 
-use std::fs::{self, DirBuilder};
+use std::fs::{self, DirBuilder, TryLockError};
 use std::io::Write;
 use std::net::SocketAddr;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::config::read_toml;
 use tallyfern_wire::crypto::{Secret, VerifyKey};
@@ -16,14 +16,14 @@ use tallyfern_wire::number::Dialling;
 use tallyfern_wire::registrar::Registrar;
 use tempfile::NamedTempFile;
 
-use crate::Book;
+use crate::book::FILE as BOOK;
+use crate::{Backup, Book};
 
 /// Written last, so a folder that has it is complete.
 const CONFIG: &str = "registrar.toml";
 const KEY: &str = "key";
 const TOKEN: &str = "token";
 const DIRECTORY: &str = "directory.toml";
-const BOOK: &str = "numbers.db";
 /// A name, its colon and its port.
 const MAX_ADDRESS_BYTES: usize = 260;
 
@@ -89,7 +89,7 @@ impl Folder {
         folder.write(TOKEN, &hex::encode(Secret::random().0))?;
         // The folder may have been there, open to all, and SQLite's own files take this one's mode.
         fs::File::options().append(true).create(true).mode(0o600).open(path.join(BOOK))?;
-        Book::create(&path.join(BOOK))?;
+        Book::create(path, folder.config.clone())?;
         folder.write(CONFIG, toml::to_string(&folder.config)?.trim_end()).map(|()| folder)
     }
 
@@ -134,8 +134,34 @@ impl Folder {
     }
 
     pub fn book(&self) -> anyhow::Result<Book> {
-        let file = self.path.join(BOOK);
-        Book::open(&file, self.config.clone()).with_context(|| file.display().to_string())
+        Book::open(&self.path, self.config.clone()).with_context(|| self.books_name())
+    }
+
+    fn books_name(&self) -> String {
+        self.path.join(BOOK).display().to_string()
+    }
+
+    /// Lets a book from a backup be used. If it may lack changes, it gets a new key first, which
+    /// nobody believes until the operator has brought the book up to date and listed that key.
+    pub fn recover(&self, backup: Backup) -> anyhow::Result<()> {
+        let _lock = self.lock()?;
+        let book = Book::open_unchecked(&self.path, self.config.clone());
+        let mut book = book.with_context(|| self.books_name())?;
+        if backup == Backup::MayLackChanges {
+            self.replace_key()?;
+        }
+        book.mark_anew(backup).with_context(|| self.books_name())
+    }
+
+    /// A registrar holds it while it serves.
+    pub(crate) fn lock(&self) -> anyhow::Result<fs::File> {
+        let folder = fs::File::open(&self.path)?;
+        match folder.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                bail!("a registrar is running on {}: stop it first", self.path.display())
+            }
+            locked => Ok(locked.map(|()| folder)?),
+        }
     }
 
     pub(crate) fn config(&self) -> &Config {

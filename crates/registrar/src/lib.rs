@@ -11,6 +11,7 @@ mod desk;
 mod folder;
 mod liaison;
 mod lookups;
+mod mark;
 mod passes;
 mod relays;
 mod seats;
@@ -25,6 +26,7 @@ pub use self::book::{Book, BookError, Entry, NewEntry};
 pub use self::country::dialling_of;
 pub use self::folder::Folder;
 pub use self::liaison::Liaison;
+pub use self::mark::Backup;
 pub use self::passes::{IssuedPass, PassChange};
 pub use self::relays::latest_directory;
 
@@ -33,7 +35,7 @@ pub async fn start(
     folder: &Folder,
     http: SocketAddr,
 ) -> anyhow::Result<(SocketAddr, impl Future<Output = anyhow::Result<()>> + use<>)> {
-    let (switchboard, calls) = Switchboard::new();
+    let (lock, (switchboard, calls)) = (folder.lock()?, Switchboard::new());
     let (link_key, lookups) =
         (Arc::new(folder.seed()?.link_key()), lookups::Lookups::open(folder)?);
     let (latest, directory) = watch::channel(folder.directory()?);
@@ -44,6 +46,7 @@ pub async fn start(
     switchboard.listen_for_phones(&listen, link_key, |_| Some(Limits::phones())).await?;
     let (socket, bound) = tallyfern_net::bind(&http.to_string()).await?;
     let work = async move {
+        let _lock = lock;
         tokio::select! {
             () = tallyfern_admin::http::serve(socket, desk) => Ok(()),
             ended = lookups.answer_all(&switchboard, calls) => ended,

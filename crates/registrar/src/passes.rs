@@ -1,6 +1,6 @@
 //! The passes in the book, as the operator gives and changes them.
 
-use rusqlite::{OptionalExtension, TransactionBehavior, params};
+use rusqlite::{OptionalExtension, params};
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::number::Number;
@@ -54,24 +54,25 @@ impl Book {
         changes: &[(PhoneId, PassChange)],
         rules: &PassRules,
     ) -> Result<usize, BookError> {
-        let book = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        let mut new_count = 0;
-        for (holder, change) in changes {
-            let old = read(&book, holder)?;
-            let tier = change.tier.as_deref().map(|it| rules.place_of(it)).transpose();
-            let is_suspended = change.is_suspended.or(old.map(|it| it.is_suspended));
-            // A suspension must not fail because the census has yet to reach that wallet.
-            let usual = old.map(|it| it.tier).or(is_suspended.filter(|&it| it).map(|_| 0));
-            let tier = tier.map_err(invalid)?.or(usual);
-            let tier = tier.ok_or_else(|| invalid("a wallet's first pass needs a `tier`"))?;
-            let pass = Pass { tier, is_suspended: is_suspended.unwrap_or(false) };
-            new_count += usize::from(old.is_none());
-            if old != Some(pass) {
-                write(&book, holder, pass)?;
-                seats::mark_all(&book, holder)?;
+        self.change(|book| {
+            let mut new_count = 0;
+            for (holder, change) in changes {
+                let old = read(book, holder)?;
+                let tier = change.tier.as_deref().map(|it| rules.place_of(it)).transpose();
+                let is_suspended = change.is_suspended.or(old.map(|it| it.is_suspended));
+                // A suspension must not fail because the census has yet to reach that wallet.
+                let usual = old.map(|it| it.tier).or(is_suspended.filter(|&it| it).map(|_| 0));
+                let tier = tier.map_err(invalid)?.or(usual);
+                let tier = tier.ok_or_else(|| invalid("a wallet's first pass needs a `tier`"))?;
+                let pass = Pass { tier, is_suspended: is_suspended.unwrap_or(false) };
+                new_count += usize::from(old.is_none());
+                if old != Some(pass) {
+                    write(book, holder, pass)?;
+                    seats::mark_all(book, holder)?;
+                }
             }
-        }
-        Ok(book.commit().map(|()| new_count)?)
+            Ok(new_count)
+        })
     }
 
     pub fn pass(&self, holder: PhoneId, rules: &PassRules) -> Result<IssuedPass, BookError> {

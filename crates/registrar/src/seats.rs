@@ -3,7 +3,7 @@
 //! A wallet pays only at its home. When another relay claims it, the old home says what the wallet has
 //! used, and the new one waits for that. So no move starts a day afresh.
 
-use rusqlite::{Connection, TransactionBehavior, params};
+use rusqlite::{Connection, params};
 use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::pass::{Barrier, MAX_PASS_ENTRIES, Pass, PassEntry, Usage};
 use tallyfern_wire::{PhoneId, RelayId, codec};
@@ -42,35 +42,36 @@ impl Book {
         claims: &[PhoneId],
         earlier: &[(PhoneId, bool)],
     ) -> Result<Vec<Answer>, BookError> {
-        let book = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        for (holder, has_channel) in earlier {
-            if passes::read(&book, holder)?.is_none() {
-                passes::write(&book, holder, Pass::default())?;
-            }
-            if of(&book, holder)?.iter().all(|it| it.relay != relay) {
-                add(&book, holder, relay)?;
-                has_channel.then(|| claim(&book, holder, relay)).transpose()?;
-            }
-        }
-        let mut answers = Vec::new();
-        for &holder in claims {
-            match passes::read(&book, &holder)? {
-                None => answers.push((holder, Err(Barrier::NoPass))),
-                // Any other may need a channel to collect what is held for it.
-                Some(pass) if pass.is_suspended && of(&book, &holder)?.is_empty() => {
-                    answers.push((holder, Err(Barrier::Suspended)))
+        self.change(|book| {
+            for (holder, has_channel) in earlier {
+                if passes::read(book, holder)?.is_none() {
+                    passes::write(book, holder, Pass::default())?;
                 }
-                Some(_) => {
-                    add(&book, &holder, relay)?;
-                    claim(&book, &holder, relay)?;
-                    answers.push((holder, Ok(entry(&book, &holder, relay)?)));
+                if of(book, holder)?.iter().all(|it| it.relay != relay) {
+                    add(book, holder, relay)?;
+                    has_channel.then(|| claim(book, holder, relay)).transpose()?;
                 }
             }
-        }
-        for &(holder, _) in earlier {
-            answers.push((holder, Ok(entry(&book, &holder, relay)?)));
-        }
-        Ok(book.commit().map(|()| answers)?)
+            let mut answers = Vec::new();
+            for &holder in claims {
+                match passes::read(book, &holder)? {
+                    None => answers.push((holder, Err(Barrier::NoPass))),
+                    // Any other may need a channel to collect what is held for it.
+                    Some(pass) if pass.is_suspended && of(book, &holder)?.is_empty() => {
+                        answers.push((holder, Err(Barrier::Suspended)))
+                    }
+                    Some(_) => {
+                        add(book, &holder, relay)?;
+                        claim(book, &holder, relay)?;
+                        answers.push((holder, Ok(entry(book, &holder, relay)?)));
+                    }
+                }
+            }
+            for &(holder, _) in earlier {
+                answers.push((holder, Ok(entry(book, &holder, relay)?)));
+            }
+            Ok(answers)
+        })
     }
 
     pub(crate) fn news_for(&self, relay: RelayId) -> Result<Vec<(Told, PassEntry)>, BookError> {
@@ -92,21 +93,22 @@ impl Book {
         relay: RelayId,
         taken: impl Iterator<Item = (Told, Option<Usage>)>,
     ) -> Result<(), BookError> {
-        let book = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        for ((holder, version), usage) in taken {
-            let done = "UPDATE seats SET is_due = 0 WHERE (holder, relay, version) = (?, ?, ?)";
-            let is_latest =
-                book.prepare_cached(done)?.execute(params![holder.0, relay.0, version])? > 0;
-            let Some(usage) = usage.filter(|_| is_latest) else { continue };
-            let left = "UPDATE seats SET stage = ?3, usage = ?4
+        self.change(|book| {
+            for ((holder, version), usage) in taken {
+                let done = "UPDATE seats SET is_due = 0 WHERE (holder, relay, version) = (?, ?, ?)";
+                let is_latest =
+                    book.prepare_cached(done)?.execute(params![holder.0, relay.0, version])? > 0;
+                let Some(usage) = usage.filter(|_| is_latest) else { continue };
+                let left = "UPDATE seats SET stage = ?3, usage = ?4
                 WHERE (holder, relay) = (?1, ?2) AND stage != ?5 AND (stage, usage) != (?3, ?4)";
-            let row = params![holder.0, relay.0, LEFT, codec::encode(&usage), HOME];
-            if book.prepare_cached(left)?.execute(row)? > 0 {
-                let homes = of(&book, &holder)?.into_iter().filter(Seat::is_home);
-                homes.into_iter().try_for_each(|it| mark(&book, &holder, it.relay, HOME))?;
+                let row = params![holder.0, relay.0, LEFT, codec::encode(&usage), HOME];
+                if book.prepare_cached(left)?.execute(row)? > 0 {
+                    let homes = of(book, &holder)?.into_iter().filter(Seat::is_home);
+                    homes.into_iter().try_for_each(|it| mark(book, &holder, it.relay, HOME))?;
+                }
             }
-        }
-        Ok(book.commit()?)
+            Ok(())
+        })
     }
 }
 

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
-use tallyfern_registrar::{Book, Folder, NewEntry, PassChange, dialling_of, latest_directory};
+use tallyfern_registrar::{
+    Backup, Book, Folder, NewEntry, PassChange, dialling_of, latest_directory,
+};
 use tallyfern_wire::directory::SignedDirectory;
 
 use super::block_on;
@@ -53,6 +55,14 @@ enum Command {
     Code,
     /// Replace its key, and print the new code. The numbers stay.
     NewKey,
+    /// Go on from a backup. It prints a new code, to list once the book has every change again.
+    Recover {
+        // Off, as a backup that lacks one change names an old owner. Use it to move a stopped
+        // registrar, which then keeps its key (journal 9634).
+        /// The original had stopped for good when this was copied, so keep the key.
+        #[arg(long)]
+        complete: bool,
+    },
     /// Answer phones, relays and the operator's systems.
     Serve {
         /// It speaks plain HTTP, so keep it on a private network. Port 0 takes a free one.
@@ -105,6 +115,18 @@ pub fn run(Options { command, folder: path }: &Options) -> anyhow::Result<ExitCo
             open()?.replace_key()?;
             warn(
                 "Give this to `tallyfern policy --registrar`, and then restart `registrar serve`.",
+            );
+            say(open()?.entry()?)?
+        }
+        Command::Recover { complete: true } => {
+            open()?.recover(Backup::HasEveryChange)?;
+            say("This is now the registrar's book. Never start the original again.")?
+        }
+        Command::Recover { complete: false } => {
+            open()?.recover(Backup::MayLackChanges)?;
+            warn(
+                "Nobody believes this registrar yet. Start `registrar serve`, and repeat every change to \
+                 numbers and passes since the backup. Then give this to `tallyfern policy --registrar`.",
             );
             say(open()?.entry()?)?
         }

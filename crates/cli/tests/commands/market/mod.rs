@@ -1,6 +1,7 @@
 //! A market day, played through the command line. Each code passes as a picture, through a decoder.
 
 mod answers;
+mod backups;
 mod daemons;
 mod days;
 mod faults;

@@ -44,14 +44,14 @@ impl Registrar {
     }
 }
 
-fn appoint(market: &Market, code: &str) {
+pub fn appoint(market: &Market, code: &str) {
     market.ok(&format!("policy --registrar {}", code.trim()));
     for wallet in ["alice", "bob", "carol"] {
         market.ok(&format!("wallet sync -w {wallet} --wait 90"));
     }
 }
 
-fn give_bobs_number_to_carol(market: &Market, registrar: &Registrar) {
+pub fn give_bobs_number_to_carol(market: &Market, registrar: &Registrar) {
     let (put, mut entry) = (
         format!("PUT /v1/numbers/{BOB}"),
         json!({"invoice": market.invoice("carol"), "name": "Carol Njeri"}),

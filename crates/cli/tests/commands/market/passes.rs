@@ -10,7 +10,7 @@ use crate::rig::{eventually, wait_for_page};
 const BOB: &str = "0712345678";
 
 /// Alice, Bob and Carol have 10,000.00 KES each, from before.
-fn with_passes() -> (Market, Registrar) {
+pub fn with_passes() -> (Market, Registrar) {
     let market = Market::open();
     market.fails("policy --passes on", 1, "no tier yet");
     market.fails("policy --tier basic --day 5", 1, "a new tier needs");
@@ -40,7 +40,7 @@ fn wait_until_limited(market: &Market, number: &str) {
     in_force(market, number);
 }
 
-fn in_force(market: &Market, wallet: &str) {
+pub fn in_force(market: &Market, wallet: &str) {
     let shown = || market.ok(&format!("registrar pass {wallet}"));
     eventually(|| {
         Some(shown()).filter(|it| it.contains(r#""is_in_force":true"#)).ok_or_else(shown)

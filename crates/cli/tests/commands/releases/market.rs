@@ -114,6 +114,7 @@ fn numbers_contacts_and_passes_hold(shell: &Shell) {
     shell.fails(&pay("barred", 5), 1, "has suspended this wallet");
     shell.fails(&pay("found", 401), 1, "limit for a day");
 
+    shell.ok("registrar recover --complete");
     let mut registrar = shell.start(&format!("registrar serve --http {}:0", own_loopback()));
     registrar.read_until("Serving on ");
     shell.ok("wallet pay -w found 0712345678 400 --name 'Amina Otieno' --wait 90");

@@ -9,10 +9,10 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use tallyfern_wire::birth::Birth;
 use tallyfern_wire::codec::{self, DecodeError};
 use tallyfern_wire::crypto::sha256;
 
-use super::birth::Birth;
 use super::{Keystore, naming};
 use crate::Mark;
 

@@ -1,6 +1,5 @@
 //! Where a device keeps its wallets' marks (R8).
 
-mod birth;
 mod folder;
 
 use std::fs::{DirBuilder, File};

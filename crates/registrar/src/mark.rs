@@ -1,0 +1,98 @@
+//! Telling the book from its backups, which would name old owners and forget suspensions.
+//!
+//! The book counts its changes. Its *mark* is an empty file beside it, whose name has the same count,
+//! and whose birth the book records. So a copied folder has no true mark, and a backup that is written
+//! over the files leaves the true one ahead of the book. An image of the whole disk is not noticed.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use rusqlite::{Connection, TransactionBehavior};
+use tallyfern_wire::birth::Birth;
+use tallyfern_wire::codec;
+
+use crate::book::invalid;
+use crate::{Book, BookError};
+
+const PREFIX: &str = "mark-";
+
+/// What the operator knows of a book that may be from a backup.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Backup {
+    HasEveryChange,
+    MayLackChanges,
+}
+
+fn path_of(folder: &Path, count: u64) -> PathBuf {
+    folder.join(format!("{PREFIX}{count}"))
+}
+
+/// The counts of the true mark and of all copies.
+fn counts_in(folder: &Path) -> io::Result<Vec<u64>> {
+    let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name()));
+    let names = names.collect::<io::Result<Vec<_>>>()?;
+    Ok(names.iter().filter_map(|it| it.to_str()?.strip_prefix(PREFIX)?.parse().ok()).collect())
+}
+
+/// Brings the mark up to the book, which a crash can leave ahead. `book` must hold the write lock.
+fn raise(book: &Connection, folder: &Path) -> Result<(), BookError> {
+    let (count, birth): (u64, Vec<u8>) = book
+        .prepare_cached("SELECT count, birth FROM changes")?
+        .query_row([], |it| it.try_into())?;
+    let birth: Birth = codec::decode(&birth).map_err(invalid)?;
+    let marked = counts_in(folder)?.into_iter().max().ok_or(BookError::Copy)?;
+    if marked > count {
+        return Err(BookError::Old);
+    } else if !birth.may_be(Birth::of(&File::open(path_of(folder, marked))?)?) {
+        return Err(BookError::Copy);
+    } else if marked < count {
+        fs::rename(path_of(folder, marked), path_of(folder, count))?;
+    }
+    Ok(File::open(folder)?.sync_all()?)
+}
+
+impl Book {
+    /// Runs `work` in one transaction. Once this returns, no backup from before it will open.
+    pub(crate) fn change<T>(
+        &mut self,
+        work: impl FnOnce(&Connection) -> Result<T, BookError>,
+    ) -> Result<T, BookError> {
+        let book = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        let before = book.total_changes();
+        let done = work(&book)?;
+        if book.total_changes() > before {
+            book.prepare_cached("UPDATE changes SET count = count + 1")?.execute([])?;
+        }
+        book.commit()?;
+        self.check_mark().map(|()| done)
+    }
+
+    pub(crate) fn check_mark(&mut self) -> Result<(), BookError> {
+        let book = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        raise(&book, &self.folder)
+    }
+
+    /// Makes this book the true one. Its count goes on from the highest, so no other backup fits it.
+    pub(crate) fn mark_anew(&mut self, backup: Backup) -> Result<(), BookError> {
+        let book = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        let own: u64 = book.query_row("SELECT count FROM changes", [], |row| row.get(0))?;
+        let earlier = counts_in(&self.folder)?;
+        let highest = earlier.iter().copied().fold(own, u64::max);
+        match backup {
+            Backup::HasEveryChange if highest > own => return Err(BookError::Old),
+            Backup::HasEveryChange => {}
+            // The relays name their wallets again to a new key.
+            Backup::MayLackChanges => _ = book.execute("DELETE FROM seats", [])?,
+        }
+        let mark = tempfile::NamedTempFile::new_in(&self.folder)?;
+        let birth = codec::encode(&Birth::of(mark.as_file())?);
+        mark.persist(path_of(&self.folder, highest)).map_err(|it| it.error)?.sync_all()?;
+        for count in earlier.into_iter().filter(|&it| it < highest) {
+            fs::remove_file(path_of(&self.folder, count))?;
+        }
+        book.execute("UPDATE changes SET count = ?, birth = ?", (highest + 1, birth))?;
+        book.commit()?;
+        self.check_mark()
+    }
+}
