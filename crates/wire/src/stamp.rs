@@ -97,7 +97,12 @@ impl Run {
     /// This also proves that the owner of `key` chose the ticket's uploader and relay.
     #[must_use]
     pub fn is_stamped_by(&self, key: &VerifyKey, ticket: &Ticket) -> bool {
-        key.verifies(stamped(ticket, self.before, &self.penalties, &self.claim), &self.stamp)
+        key.verifies(self.stamped(ticket), &self.stamp)
+    }
+
+    /// What its stamp signs under this ticket.
+    pub fn stamped(&self, ticket: &Ticket) -> [u8; 32] {
+        stamped(ticket, self.before, &self.penalties, &self.claim)
     }
 }
 

@@ -6,6 +6,7 @@ use tallyfern_net::{ConnectionId, LinkId};
 use tallyfern_wire::groups::GroupStatus;
 use tallyfern_wire::{TowerId, codec, frame};
 
+use super::memo::Memo;
 use super::offers::{MAX_UNANSWERED, Offerer, Ripeness, STANDING_MS};
 use super::parting::Parting;
 use super::puller::Puller;
@@ -27,6 +28,7 @@ pub(crate) struct Mates {
     pullers: BTreeMap<ConnectionId, Puller>,
     asked_ms: u64,
     offerers: BTreeMap<ConnectionId, Offerer>,
+    memo: Memo,
     ripeness: Ripeness,
     witnesses: Witnesses,
     /// Once its group retires.
@@ -124,8 +126,9 @@ impl Mates {
             {
                 parting.note_last_offer(mate);
             }
-            let keys = (&*settings.directory, &settings.link_keys);
+            let (directory, link_keys) = (&*settings.directory, &settings.link_keys);
             let answer = supplier.answer(archive, now_ms, request, |archive, offer| {
+                let keys = (directory, link_keys, &mut self.memo);
                 take_offer(archive, keys, (is_following, &self.witnesses), offer)
             })?;
             // A copy would show a key too, which a crash could still take from this tower.
@@ -188,7 +191,7 @@ impl Mates {
         self.witnesses.follow(archive, now_ms);
         let before = outputs.len();
         for (&connection, offerer) in &mut self.offerers {
-            let own = (&settings.link_keys, &self.witnesses);
+            let own = (&settings.link_keys, &self.witnesses, &mut self.memo);
             if let Some(offers) = offerer.next_offers(archive, own, now_ms, ripe)? {
                 outputs.push(Output::Send(connection, codec::encode(&ToMate::Offer(offers))));
             }

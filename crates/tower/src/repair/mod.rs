@@ -8,6 +8,7 @@
 mod diaries;
 mod grown;
 mod mates;
+mod memo;
 mod offers;
 mod parting;
 mod puller;

@@ -8,13 +8,14 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::envelope::{PairKey, Share};
+use tallyfern_wire::envelope::Share;
 use tallyfern_wire::gate::{Binding, GatedClaim};
 use tallyfern_wire::secrets::LinkKeys;
 use tallyfern_wire::stamp::{Claim, Run};
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{StateNumber, TowerId};
 
+use super::memo::Memo;
 use super::witnesses::Witnesses;
 use super::{PAGE_BYTES, ToMate};
 use crate::archive::{Archive, Filed, Line, Room, ShelfName};
@@ -116,7 +117,7 @@ impl Offerer {
     pub fn next_offers<S: Store>(
         &mut self,
         archive: &Archive<S>,
-        (link_keys, witnesses): (&LinkKeys, &Witnesses),
+        (link_keys, witnesses, memo): (&LinkKeys, &Witnesses, &mut Memo),
         now_ms: u64,
         ripe: u64,
     ) -> Result<Option<Vec<Offer>>> {
@@ -141,7 +142,8 @@ impl Offerer {
             {
                 pass.from = number + 1;
                 let (ticket, mut run) = archive.keyless_run(&name)?;
-                let Some((claim, mut shares)) = own_shares(link_keys, &name, &ticket, &run) else {
+                let Some((claim, mut shares)) = own_shares((link_keys, memo), &name, &ticket, &run)
+                else {
                     continue;
                 };
                 let is_bare = claim.is_marked()
@@ -212,14 +214,14 @@ impl Offerer {
 }
 
 pub(super) fn own_shares<'a>(
-    link_keys: &LinkKeys,
+    (link_keys, memo): (&LinkKeys, &mut Memo),
     name: &ShelfName,
     ticket: &Ticket,
     run: &'a Run,
 ) -> Option<(GatedClaim<'a>, Vec<Share>)> {
     let record = run.claim.record().filter(|_| run.is_well_formed())?;
     let (claim, slot) = (GatedClaim::read(&record.bytes)?, name.slot(record.state)?);
-    let pair_keys = link_keys.all().map(|key| PairKey::new(key, &ticket.uploader, &name.tag));
+    let pair_keys = link_keys.all().map(|key| memo.pair_key(key, &ticket.uploader, &name.tag));
     let shares = pair_keys.map(|it| Some(claim.share(&it?, Binding { slot, before: run.before })));
     Some((claim, shares.collect::<Option<_>>()?))
 }

@@ -8,6 +8,7 @@ use tallyfern_wire::secrets::{LinkKeys, MAX_LINK_KEYS};
 use tallyfern_wire::stamp::Claim;
 use tallyfern_wire::tower::Ticket;
 
+use super::memo::Memo;
 use super::offers::{Offer, Reply, own_shares, with_key};
 use super::witnesses::Witnesses;
 use crate::archive::{Archive, Bearer, Filed, Funding, Room};
@@ -32,9 +33,13 @@ struct Genuine {
     can_be_witnessed: bool,
 }
 
-fn examine(link_keys: &LinkKeys, ticket: &Ticket, offer: &Offer) -> Option<Genuine> {
+fn examine(
+    (link_keys, memo): (&LinkKeys, &mut Memo),
+    ticket: &Ticket,
+    offer: &Offer,
+) -> Option<Genuine> {
     let Offer { name, ticket: given, run, shares } = offer;
-    let (claim, own) = own_shares(link_keys, name, ticket, run)?;
+    let (claim, own) = own_shares((link_keys, memo), name, ticket, run)?;
     let is_marked = own.iter().any(|&share| claim.is_marked_for(share));
     let open = |&theirs| own.iter().find_map(|&own| claim.key(own, theirs));
     let gift = match run.claim {
@@ -44,9 +49,9 @@ fn examine(link_keys: &LinkKeys, ticket: &Ticket, offer: &Offer) -> Option<Genui
         _ => return None,
     };
     let slot = name.slot(run.claim.record()?.state)?;
-    let has_own_ticket = run.is_stamped_by(&slot.stamp_key, ticket);
+    let has_own_ticket = memo.is_stamped_by(run, &slot.stamp_key, ticket);
     // A restored wallet may have been given another relay's ticket, which a mate with no shelf took.
-    (has_own_ticket || run.is_stamped_by(&slot.stamp_key, given)).then_some(())?;
+    (has_own_ticket || memo.is_stamped_by(run, &slot.stamp_key, given)).then_some(())?;
     Some(Genuine { slot, term: claim.term(), gift, can_be_witnessed: is_marked && has_own_ticket })
 }
 
@@ -54,7 +59,7 @@ fn examine(link_keys: &LinkKeys, ticket: &Ticket, offer: &Offer) -> Option<Genui
 /// time to claim, or has given its share already. The reply must wait until the record is on disk.
 pub(crate) fn take_offer<S: Store>(
     archive: &mut Archive<S>,
-    (directory, link_keys): (&Directory, &LinkKeys),
+    (directory, link_keys, memo): (&Directory, &LinkKeys, &mut Memo),
     (is_following, witnesses): (bool, &Witnesses),
     (offer, mate): (Offer, TowerId),
 ) -> Result<Reply> {
@@ -62,7 +67,14 @@ pub(crate) fn take_offer<S: Store>(
         // This tower's directory may be the older.
         return Ok(Reply::NotNow);
     };
-    let Some(Genuine { slot, term, gift, can_be_witnessed }) = examine(link_keys, &ticket, &offer)
+    let Some(state) = offer.run.claim.record().map(|it| it.state) else { return Ok(Reply::Never) };
+    let is_buried = archive.is_buried(&offer.name.tag)?;
+    // Before the examination, as an offer that has waited has mostly been overtaken.
+    if !is_buried && archive.is_revoked(&offer.name, state)? {
+        return Ok(Reply::Never);
+    }
+    let Some(Genuine { slot, term, gift, can_be_witnessed }) =
+        examine((link_keys, memo), &ticket, &offer)
     else {
         return Ok(Reply::Never);
     };
@@ -71,11 +83,8 @@ pub(crate) fn take_offer<S: Store>(
         Gift::Share(key) | Gift::Key(key) => Some(key),
     };
     let (name, run) = (offer.name, with_key(offer.run, key));
-    if archive.is_buried(&name.tag)? {
+    if is_buried {
         return Ok(if can_be_witnessed { Reply::Missed } else { Reply::Never });
-    }
-    if archive.is_revoked(&name, slot.state)? {
-        return Ok(Reply::Never);
     }
     let (funding, tip) = (archive.funding(name.tag)?, archive.totals.cursor.height);
     let published = funding.published(slot);
