@@ -3,18 +3,22 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::{self, IpAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tallyfern_net::{Ferry, Group, names};
 use tokio::io::{BufReader, copy, copy_buf};
 use tokio::net::TcpStream;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::sleep;
 
 use super::Replicas;
 
-/// Dialling fails while the leader is dead.
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Dialling fails while the leader is dead. Thousands of callers may wait, so the pause doubles.
+const RETRY_DELAYS: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(2)];
+/// So many callers are on their way through the Raft port at once. A leader that is slow to greet a
+/// crowd would otherwise get all of it there too.
+const BROUGHT_AT_ONCE: usize = 64;
 /// Of the leader's public address, so that callers seldom share Raft's port and network.
 const HEAD_START: Duration = Duration::from_millis(200);
 const PASSED_ON_BYTES: usize = 32 << 10;
@@ -39,11 +43,13 @@ pub(super) struct WaysToLeader {
     leader: usize,
     public_address: String,
     ferry: Ferry,
+    ferry_places: Arc<Semaphore>,
 }
 
 impl WaysToLeader {
     pub fn new(leader: usize, replicas: &Replicas, ferry: Ferry) -> Self {
-        Self { leader, public_address: replicas.addresses[leader].clone(), ferry }
+        let ferry_places = Arc::new(Semaphore::new(BROUGHT_AT_ONCE));
+        Self { leader, public_address: replicas.addresses[leader].clone(), ferry, ferry_places }
     }
 
     pub fn leader(&self) -> usize {
@@ -53,6 +59,7 @@ impl WaysToLeader {
     pub async fn connect(&self, caller: IpAddr) -> TcpStream {
         let through_raft_port = async {
             sleep(HEAD_START).await;
+            let _place = self.ferry_places.acquire().await;
             until_greeted(|| self.ferry.bring(caller, self.leader)).await
         };
         tokio::select! {
@@ -67,13 +74,15 @@ async fn until_greeted<F>(dial: impl Fn() -> F) -> TcpStream
 where
     F: Future<Output = io::Result<TcpStream>>,
 {
+    let [mut pause, longest_pause] = RETRY_DELAYS;
     loop {
         if let Ok(leader) = dial().await
             && let Ok(1) = leader.peek(&mut [0]).await
         {
             return leader;
         }
-        sleep(RETRY_DELAY).await;
+        sleep(pause).await;
+        pause = longest_pause.min(2 * pause);
     }
 }
 

@@ -164,8 +164,9 @@ impl Port {
                     continue;
                 }
                 // A page is confirmed after its wait for a block.
-                if !is_confirmed && !matches!(request, Request::Blocks(_) | Request::LeanBlocks(_))
-                {
+                if matches!(request, Request::Blocks(_) | Request::LeanBlocks(_)) {
+                    seat.note_follower();
+                } else if !is_confirmed {
                     confirmed_bytes = link.waiting().len();
                     node.confirm_lead().await.map_err(end_term)?;
                 }

@@ -1,7 +1,10 @@
 //! The connections of one port, and the memory that they share. Room is made at the cost of those
 //! who dawdle, the hog's first, and never of the newcomer.
+//!
+//! Those that follow the blocks go last. A crowd of phones would otherwise turn relays and towers out
+//! between two blocks, and with no chain those send still more phones here.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tallyfern_net::{Holdings, Source};
@@ -9,6 +12,9 @@ use tokio::sync::Notify;
 
 /// Counts up, so the lowest has lasted longest.
 type Turn = u64;
+
+/// Added to the turns of followers.
+const LAST_TO_GO: Turn = 1 << 63;
 
 pub(super) struct Seats {
     max_seats: usize,
@@ -27,6 +33,8 @@ struct Book {
     bytes: Holdings,
     /// Whose each of those turns is.
     owners: HashMap<Turn, Turn>,
+    /// The guests that go last. Anybody can follow, so they have at most half of the seats.
+    followers: HashSet<Turn>,
 }
 
 struct Guest {
@@ -86,6 +94,7 @@ impl Book {
 
     fn evict(&mut self, id: Turn) {
         self.release(id);
+        self.followers.remove(&id);
         if let Some(guest) = self.guests.remove(&id) {
             self.seats.remove(guest.heard);
             self.owners.remove(&guest.heard);
@@ -99,9 +108,19 @@ impl Seat {
         self.evicted.notified().await;
     }
 
+    pub fn note_follower(&self) {
+        let mut book = self.seats.book();
+        if book.followers.len() < self.seats.max_seats / 2 && book.guests.contains_key(&self.id) {
+            book.followers.insert(self.id);
+        }
+        drop(book);
+        self.note_request();
+    }
+
     pub fn note_request(&self) {
         let book = &mut *self.seats.book();
-        let turn = book.next_turn();
+        let turn =
+            book.next_turn() + if book.followers.contains(&self.id) { LAST_TO_GO } else { 0 };
         if let Some(guest) = book.guests.get_mut(&self.id) {
             let last = std::mem::replace(&mut guest.heard, turn);
             book.seats.remove(last);
@@ -157,6 +176,16 @@ mod tests {
         let newcomer = seats.take(source(1));
         assert_eq!([&busy, &silent, &newcomer].map(is_seated), [true, false, true]);
         silent.evicted().await;
+    }
+
+    #[test]
+    fn a_crowd_turns_no_follower_out_and_followers_leave_it_half_of_the_seats() {
+        let seats = Seats::new(64, 100);
+        let followers = Vec::from_iter((0..40).map(|host| seats.take(source(host))));
+        followers.iter().for_each(Seat::note_follower);
+        let crowd = Vec::from_iter((40..240).map(|host| seats.take(source(host))));
+        let seated = |all: &[Seat]| all.iter().filter(|it| is_seated(it)).count();
+        assert_eq!((seated(&followers), seated(&crowd)), (32, 32));
     }
 
     #[test]
