@@ -1,13 +1,14 @@
 //! Towers that have more to do than time. None of their work is in vain, and nobody adds to it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::frame::Frames;
+use tallyfern_wire::phone::{LONGEST_BUSY_MS, ToPhone, ToRelay};
 use tallyfern_wire::tower::{FromTower, Remark, ToTower};
-use tallyfern_wire::{GroupId, Tag, TowerId};
+use tallyfern_wire::{GroupId, Tag, TowerId, codec};
 
 use crate::{hold, shown};
 
@@ -106,4 +107,41 @@ fn answers_that_take_five_seconds_still_pay_the_payee() {
     });
     world.wake(PAYEE);
     assert!(world.run_until(15_000, |it| shown!(it, PAYEE, Received) == 1));
+}
+
+/// R19. It withholds the claim, and calls the first group unreached just before its 4 s are up.
+#[test]
+fn a_relay_that_says_it_is_busy_gets_its_longer_wait_for_a_record_only_once() {
+    let mut world = with_a_letter(8);
+    let (phone, relay) = (Party::Phone(PAYEE), world.leader(0).unwrap());
+    let (withheld, has_dialled) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(false)));
+    let (noted, seen) = (withheld.clone(), has_dialled.clone());
+    world.rewrite((phone, relay), move |all: &mut Vec<ToRelay>| {
+        for message in all {
+            if let ToRelay::Upload(upload) = message {
+                noted.borrow_mut().push(upload.request);
+                *message = ToRelay::Ping;
+            }
+        }
+    });
+    world.tap(move |frame, _| {
+        let is_upload = |it: &ToTower| matches!(it, ToTower::Upload { .. });
+        let is_direct = frame.from == phone && matches!(frame.to, Party::Tower(_));
+        seen.set(seen.get() || (is_direct && frame.messages().iter().any(is_upload)));
+        Action::Pass
+    });
+    let say = |world: &mut World, word: ToPhone| {
+        let connection = world.env.connection(relay, phone).unwrap();
+        world.env.send(connection, codec::encode(&word));
+    };
+    world.wake(PAYEE);
+    world.run_for(500);
+    say(&mut world, ToPhone::Busy(LONGEST_BUSY_MS));
+    assert!(world.run_until(5000, |_| !withheld.borrow().is_empty()));
+    world.run_for(3700);
+    assert!(withheld.borrow().len() == 1 && !has_dialled.get(), "the first wait is the long one");
+    let request = withheld.borrow()[0];
+    say(&mut world, ToPhone::Unreached(request));
+    // The second group has its usual two round trips, and the dial takes as long.
+    assert!(world.run_until(3000, |_| has_dialled.get()));
 }
