@@ -69,6 +69,7 @@ struct Shared {
     carried: Arc<Semaphore>,
     carried_in: AtomicU64,
     is_congested: AtomicBool,
+    is_jammed: AtomicBool,
     _running: oneshot::Sender<()>,
 }
 
@@ -87,6 +88,7 @@ impl Ferry {
             carried: Arc::new(Semaphore::new(MAX_CARRIED)),
             carried_in: AtomicU64::new(0),
             is_congested: AtomicBool::new(false),
+            is_jammed: AtomicBool::new(false),
             _running,
         }));
         thread::Builder::new().name("ferry".into()).spawn(move || runtime.block_on(ended))?;
@@ -111,6 +113,16 @@ impl Ferry {
     /// If so, a caller that the leader does not answer would fare no better by TCP, or through here.
     pub(crate) fn is_congested(&self) -> bool {
         self.0.is_congested.load(Relaxed)
+    }
+
+    /// The links within the group are as late as those that leave it. A detour would then win a trial
+    /// only by luck, and add its traffic to the links that the group needs most.
+    pub fn set_jammed(&self, is_jammed: bool) {
+        self.0.is_jammed.store(is_jammed, Relaxed);
+    }
+
+    pub(crate) fn is_jammed(&self) -> bool {
+        self.0.is_jammed.load(Relaxed)
     }
 
     /// How many callers the others have brought to this server since it started.

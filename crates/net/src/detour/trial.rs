@@ -135,6 +135,7 @@ impl<'a> Trials<'a> {
         };
         let own_ways = [(None, false)].into_iter().chain(has_followers.then_some((None, true)));
         let ways = own_ways.chain(ferry.others().map(|other| (Some(other), has_followers)));
+        let ways = ways.take(if ferry.is_jammed() { 1 } else { usize::MAX });
         let mut attempts: FuturesUnordered<_> = ways.map(attempt).collect();
         let mut best = loop {
             if let Ok(answered) = attempts.next().await? {

@@ -164,6 +164,23 @@ async fn nobody_is_carried_to_a_busy_leader_or_by_a_stranger() {
 }
 
 #[tokio::test]
+async fn a_slow_link_takes_no_detour_while_the_groups_own_links_are_jammed() {
+    let limits = Limits::towers();
+    let tower = Node::server(limits).await;
+    let (path, delay_ms) = slow_path_to(&tower.address).await;
+    let [mut leader, _follower] = group(limits, GROUP_KEY, &tower.address).await;
+    echo(tower);
+    leader.node.board.keep_dialling(dial_to(&[&path], limits));
+    assert_comes_up(&mut leader.node, Way::default()).await;
+    leader.ferry.set_jammed(true);
+    delay_ms.store(800, SeqCst);
+    sleep(Duration::from_secs(6)).await;
+    assert_eq!(leader.node.board.detours(), []);
+    leader.ferry.set_jammed(false);
+    assert_comes_up(&mut leader.node, Way { through: Some(1), is_carried: false }).await;
+}
+
+#[tokio::test]
 async fn a_slow_link_leaves_through_a_follower_and_returns_once_its_own_path_is_mended() {
     let limits = Limits::towers();
     let tower = Node::server(limits).await;

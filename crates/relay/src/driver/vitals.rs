@@ -30,6 +30,8 @@ const LATE: Duration = Duration::from_millis(200);
 const CONGESTED_FOR: Duration = Duration::from_secs(5);
 /// It does too after this long with no leader. Until then phones should keep asking all replicas.
 const FAILOVER: Duration = Duration::from_secs(3);
+/// If commits take this long meanwhile, the way through a follower is no better than any other.
+const STARVED_COMMIT: Duration = Duration::from_millis(300);
 /// What each read may add to the usual time, so that a chain that has moved away becomes usual.
 const USUAL_DRIFT: Duration = Duration::from_millis(2);
 /// So many reads in a row, each within a tenth of the last, are usual at once. A jam is never so steady.
@@ -76,11 +78,17 @@ pub(super) async fn keep_reporting(
     }
     let (mut congested_until, mut jams) = (Instant::now(), Jams::default());
     let (mut led_at, mut pages) = (Instant::now(), Pages::default());
+    let mut jammed_until = Instant::now();
     loop {
         sleep(LOOK_EVERY).await;
         if chain.borrow().delay() >= LATE {
             congested_until = Instant::now() + CONGESTED_FOR;
         }
+        let now = Instant::now();
+        if now < congested_until && leading.borrow().is_some_and(|it| it.commit >= STARVED_COMMIT) {
+            jammed_until = now + CONGESTED_FOR;
+        }
+        ferry.set_jammed(now < jammed_until);
         let is_silent = |it: &ChainTimes| it.usual.is_none() || it.latest() > READ_TIMEOUT;
         is_cut_off.send_replace(is_silent(&chain.borrow()));
         let standing = replica.standing();
