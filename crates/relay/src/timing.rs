@@ -46,6 +46,14 @@ pub(crate) const WAKE_MS: u64 = 5000;
 /// A claim that has waited this long is next, or a stream of nearer deadlines would keep it waiting
 /// for ever (promise 3).
 pub(crate) const LINE_OVERDUE_MS: u64 = 8000;
+/// Between two greetings of phones whose towers are out. Forty relays then bring a tower 40 dials a second.
+pub(crate) const STRANDED_GAP_MS: u64 = 125;
+/// The same while the relay reaches no other group either. Such a phone may go on to dial them all.
+pub(crate) const HOPELESS_GAP_MS: u64 = 500;
+/// How far they may run ahead of that pace.
+pub(crate) const STRANDED_BURST_MS: u64 = 1000;
+/// Such a phone is then greeted all the same, well before a cutoff that was far has come.
+pub(crate) const STRANDED_LONGEST_MS: u64 = 60_000;
 /// A start counts twice as much for each such time of overload, and half for each without. Otherwise
 /// one quiet turn would start more than a relay that is short of CPU can finish in seconds.
 pub(crate) const DOUBLING_MS: u64 = 250;

@@ -15,8 +15,16 @@ impl Silence {
         self.0 = None;
     }
 
+    pub fn since_ms(self) -> Option<u64> {
+        self.0
+    }
+
     pub fn is_long(self, now_ms: u64) -> bool {
-        self.0.is_some_and(|since_ms| since_ms + SILENT_MS <= now_ms)
+        self.has_lasted(SILENT_MS, now_ms)
+    }
+
+    pub fn has_lasted(self, ms: u64, now_ms: u64) -> bool {
+        self.0.is_some_and(|since_ms| since_ms + ms <= now_ms)
     }
 }
 

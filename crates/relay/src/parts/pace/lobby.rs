@@ -2,14 +2,17 @@
 //!
 //! A greeting costs nearly as much as a claim, so an overloaded relay cannot give one to every phone
 //! that wakes. But a phone that hears nothing keeps dialling all three replicas, which costs more still.
+//!
+//! A phone whose towers are out waits *aside*, with no place in the line. Once greeted, it would dial them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_wire::phone::{LONGEST_BUSY_MS, ToPhone};
 use tallyfern_wire::{ConnectionId, Height, PhoneId, codec};
 
-use super::line::{Arrival, Line, Place, place};
+use super::line::{Arrival, FAR, Line, Place, place};
 use crate::effects::{Effects, Timer};
+use crate::parts::towers::Need;
 use crate::timing::{BUSY_AHEAD_MS, COME_BACK_MS, FIRST_WAIT_MS, REDIAL_MS};
 
 /// Under half of a listener's seats, so that a payee in mid-claim always finds one.
@@ -21,6 +24,8 @@ pub(crate) struct Call {
     /// Its generation and attempt. Only a phone's last hello waits, as it would displace the rest (R26).
     pub order: (Option<u64>, u64),
     pub deadline: Height,
+    /// `None` if it goes in whether or not its towers answer.
+    pub need: Option<Need>,
 }
 
 #[derive(Default)]
@@ -28,6 +33,7 @@ pub(super) struct Lobby {
     waits: BTreeMap<PhoneId, Wait>,
     callers: BTreeMap<ConnectionId, PhoneId>,
     places: BTreeSet<Place>,
+    aside: BTreeMap<Arrival, (ConnectionId, Need)>,
     by_due: BTreeSet<(u64, PhoneId)>,
 }
 
@@ -87,6 +93,7 @@ impl Lobby {
         self.seat(phone, call, line);
         self.set_due(phone, tell_at_ms);
         if let Some(&(.., last)) = self.places.last().filter(|_| self.places.len() > MAX_CALLS) {
+            let last = self.aside.values().next_back().map_or(last, |it| it.0);
             let phone = self.callers[&last];
             self.unseat(phone, line);
             self.set_due(phone, now_ms + REDIAL_MS);
@@ -98,6 +105,28 @@ impl Lobby {
     pub fn hasten(&mut self, phone: PhoneId, deadline: Height, line: &mut Line) {
         if let Some(call) = self.unseat(phone, line) {
             self.seat(phone, Call { deadline: call.deadline.min(deadline), ..call }, line);
+        }
+    }
+
+    pub fn need_of(&self, connection: ConnectionId) -> Option<Need> {
+        let call = self.waits.get(self.callers.get(&connection)?)?.call.as_ref()?;
+        call.need.filter(|_| call.deadline >= FAR)
+    }
+
+    /// For a caller that has just left the line.
+    pub fn set_aside(&mut self, connection: ConnectionId, need: Need) {
+        self.aside.insert(self.waits[&self.callers[&connection]].arrival, (connection, need));
+    }
+
+    /// In order of arrival, each with its time.
+    pub fn aside(&self) -> impl Iterator<Item = (u64, ConnectionId, Need)> {
+        self.aside.iter().map(|(arrival, &(connection, need))| (arrival.0, connection, need))
+    }
+
+    /// Gives it its old place in the line, and what it is to `need` from now on.
+    pub fn bring_back(&mut self, connection: ConnectionId, need: Option<Need>, line: &mut Line) {
+        if let Some((phone, call)) = self.take(connection, line) {
+            self.seat(phone, Call { need, ..call }, line);
         }
     }
 
@@ -161,6 +190,7 @@ impl Lobby {
         let wait = self.waits.get_mut(&phone)?;
         let call = wait.call.take()?;
         line.leave(wait.place_of(&call));
+        self.aside.remove(&wait.arrival);
         self.places.remove(&wait.place_of(&call));
         self.callers.remove(&call.connection);
         Some(call)
@@ -181,7 +211,7 @@ mod tests {
     impl Bench {
         fn call(&mut self, phone: u16, (connection, attempt): (u64, u64), deadline: Height) {
             let (connection, order) = (ConnectionId(connection), (None, attempt));
-            let call = Call { connection, hello: Vec::new(), order, deadline };
+            let call = Call { connection, hello: Vec::new(), order, deadline, need: None };
             self.0.enter((key(phone), call), (0, 0), &mut self.1, &mut self.2);
         }
 

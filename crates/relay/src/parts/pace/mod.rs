@@ -8,6 +8,7 @@ mod intake;
 mod line;
 mod lobby;
 mod rate;
+mod stranded;
 
 use std::collections::BTreeMap;
 
@@ -21,6 +22,7 @@ pub(crate) use self::line::{BEGUN, IDLE, LAST};
 pub(crate) use self::lobby::Call;
 use self::lobby::Lobby;
 use self::rate::Rate;
+use self::stranded::Stranded;
 use crate::config::Settings;
 use crate::effects::{Effects, Timer};
 use crate::timing::{
@@ -46,6 +48,7 @@ pub(crate) struct Pace {
     called: Option<Place>,
     rate: Rate,
     intake: Intake,
+    stranded: Stranded,
     /// A new leader's pause ends.
     ready_at_us: u64,
     delay: Delay,
@@ -224,6 +227,7 @@ impl Pace {
     pub fn rest(&mut self, now_ms: u64, effects: &mut Effects) -> bool {
         self.turn_locks = 0;
         self.rate.end_turn(now_ms);
+        self.plan_look_aside(now_ms, effects);
         self.lobby.tend(now_ms, effects);
         self.line.first().is_some_and(|(deadline, ..)| {
             let free_at_us = self.rate.free_at_us().max(self.intake.free_at_us());

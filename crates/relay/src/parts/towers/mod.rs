@@ -4,6 +4,7 @@ mod allowances;
 mod backlogs;
 mod grants;
 mod lags;
+mod needs;
 mod outgoing;
 mod samples;
 
@@ -21,6 +22,7 @@ use self::backlogs::Backlogs;
 pub(crate) use self::grants::GrantRound;
 use self::grants::Grants;
 use self::lags::Lags;
+pub(crate) use self::needs::{Need, Prospect};
 pub(crate) use self::outgoing::Haste;
 use self::outgoing::Outgoing;
 use self::samples::{Sample, Samples};
@@ -183,8 +185,10 @@ impl Towers {
 
     pub fn on_lost(&mut self, tower: TowerId, now_ms: u64) {
         self.lags.on_heard(tower);
-        if self.is_linked(tower) {
-            *self.link_mut(tower) = TowerLink::Down { since_ms: now_ms };
+        if let TowerLink::Up { silence, .. } = self.link(tower) {
+            // One that was silent has been out since then, and gets no time to come back.
+            let since_ms = silence.since_ms().unwrap_or(now_ms);
+            *self.link_mut(tower) = TowerLink::Down { since_ms };
         }
     }
 

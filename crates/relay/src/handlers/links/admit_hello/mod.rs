@@ -13,13 +13,22 @@ use crate::parts::channels::{Party, Phase};
 use crate::parts::members::LastHello;
 use crate::parts::pace::{BEGUN, Call, IDLE, LAST};
 use crate::parts::sessions::Session;
+use crate::parts::towers::{Need, Prospect};
 
 impl AdmitHelloHandler<'_> {
     /// The next session to look over in this turn.
     pub fn next_session(&mut self) -> Option<ConnectionId> {
         self.pace.end_visit().then_some(())?;
         self.sessions.next_touched().or_else(|| {
-            let connection = self.pace.call(self.context.now_ms)?;
+            let (towers, directory, now_ms) =
+                (&*self.towers, &self.settings.directory, self.context.now_ms);
+            let prospect_of = |need| towers.prospect(need, directory, now_ms);
+            self.pace.look_aside(prospect_of, now_ms);
+            let mut connection = self.pace.call(now_ms)?;
+            while self.pace.sets_aside(connection, prospect_of, now_ms) {
+                self.pace.end_visit();
+                connection = self.pace.call(now_ms)?;
+            }
             if let Some((phone, hello)) = self.pace.take_caller(connection) {
                 self.let_in(connection, phone, &hello);
             }
@@ -31,7 +40,7 @@ impl AdmitHelloHandler<'_> {
     /// tower, and is how tools find the leader.
     pub fn on_caller(&mut self, connection: ConnectionId, phone: PhoneId, hello: Vec<u8>) {
         let read = codec::decode_padded::<Hello>(&hello).ok().filter(|_| self.members.has(&phone));
-        let Some(Hello { generation, attempt, channel, lookups, .. }) = read else {
+        let Some(Hello { generation, attempt, channel, lookups, question, .. }) = read else {
             return self.on_hello(connection, phone, &hello, self.context.now_ms);
         };
         let deadline = match self.channels.has_work_under_way(&phone, channel.map(|it| it.0)) {
@@ -43,11 +52,17 @@ impl AdmitHelloHandler<'_> {
                 LAST
             }),
         };
-        if self.pace.may_greet(&phone, deadline, self.context.now_ms) {
+        let (need, now_ms) =
+            (question.map(|it| Need::of(it, deadline < LAST)), self.context.now_ms);
+        if self.pace.may_greet(&phone, deadline, now_ms)
+            && need.is_none_or(|it| {
+                self.towers.prospect(it, &self.settings.directory, now_ms) == Prospect::AtOnce
+            })
+        {
             return self.let_in(connection, phone, &hello);
         }
         let order = (generation.map(|it| it.number), attempt);
-        let call = Call { connection, hello, order, deadline };
+        let call = Call { connection, hello, order, deadline, need };
         self.pace.enter_lobby(phone, call, self.context.now_ms, self.effects);
     }
 
