@@ -4,6 +4,9 @@
 Phones and servers share one queue, which drops what it cannot hold. The run passes if waits are
 normal again soon after the squeeze. It takes three minutes, in a network of its own, and needs
 `ip` and `tc`. OUT is a new folder for the run.
+
+With `--trouble chain` or `towers`, the budget stays and those servers stand still instead. What
+waiting phones then send must not swamp the network.
 """
 
 import argparse
@@ -18,11 +21,8 @@ from typing import Any, NamedTuple
 
 # As in the headline's storm, 90 phones are awake for each that wakes in a second.
 IDLE_PHONES, WAKES_A_SECOND, PAYMENTS_A_WAKE = 7200, 80, 2
-GATHER_S, CALM_S, SQUEEZE_S, AFTER_S = 20, 15, 20, 70
-SQUEEZE_AT_S = GATHER_S + CALM_S
-RELIEF_S = SQUEEZE_AT_S + SQUEEZE_S
-END_S = RELIEF_S + AFTER_S
-SQUEEZED_SHARE = 0.25
+GATHER_S, CALM_S, END_S = 20, 15, 125
+TROUBLE_AT_S = GATHER_S + CALM_S
 QUEUE_S = 0.2
 STEP_S = 5
 RECOVERY_S = 10
@@ -38,7 +38,25 @@ class Packets(NamedTuple):
     dropped: int
 
 
-def script() -> list[dict[str, Any]]:
+class Trouble(NamedTuple):
+    relief_s: int
+    paused: list[str]
+    # The budget meanwhile, over the calm rate, if it is less than the usual one.
+    squeezed_share: float | None = None
+
+
+TROUBLES = {
+    "squeeze": Trouble(TROUBLE_AT_S + 20, [], 0.25),
+    # Longer than a phone with no height waits before it reads the chain.
+    "chain": Trouble(TROUBLE_AT_S + 35, ["chain"]),
+    # Each group keeps two, which give a height and take no claim.
+    "towers": Trouble(
+        TROUBLE_AT_S + 20, [f"tower-{it}" for it in (0, 1, 2, 5, 6, 7, 10, 11, 14, 15)]
+    ),
+}
+
+
+def script(trouble: Trouble) -> list[dict[str, Any]]:
     timed: list[dict[str, Any]] = [
         {"t": phone * GATHER_S * 1000 // IDLE_PHONES, "op": "wake", "phone": phone}
         for phone in range(IDLE_PHONES)
@@ -53,6 +71,9 @@ def script() -> list[dict[str, Any]]:
         for number in range(len(held), len(held) + PAYMENTS_A_WAKE):
             ends = {"from": number % IDLE_PHONES, "to": phone}
             held.append({"t": -1, "op": "pay", "id": number + 1, "amount": 100} | ends)
+    for op, second in (("pause", TROUBLE_AT_S), ("resume", trouble.relief_s)):
+        timed += [{"t": second * 1000, "op": op, "node": node} for node in trouble.paused]
+    timed.sort(key=lambda line: line["t"])
     world = {"phones": phone + 1, "relays": 2, "towers": 18, "margins": "long", "rtt_ms": 300}
     return [{"world": world}, *held, *timed, {"t": END_S * 1000, "op": "end"}]
 
@@ -97,19 +118,20 @@ def packets_a_second() -> Packets:
     return Packets(*((now - then) // STEP_S for now, then in pairs))
 
 
-def squeeze(headroom: float) -> dict[int, Packets]:
+def squeeze(trouble: Trouble, headroom: float) -> dict[int, Packets]:
     counts: dict[int, Packets] = {}
     limit(400_000)
     for second in range(0, END_S, STEP_S):
-        if second in (SQUEEZE_AT_S, RELIEF_S):
-            calm = counts[SQUEEZE_AT_S - STEP_S].offered
-            limit(calm * (headroom if second == RELIEF_S else SQUEEZED_SHARE))
+        if second in (TROUBLE_AT_S, trouble.relief_s):
+            calm = counts[TROUBLE_AT_S - STEP_S].offered
+            share = trouble.squeezed_share if second == TROUBLE_AT_S else None
+            limit(calm * (share or headroom))
         counts[second] = packets_a_second()
     tc("qdisc del dev lo root")
     return counts
 
 
-def judge(lines: list[dict[str, Any]], out: Path, counts: dict[int, Packets]) -> bool:
+def judge(lines: list[dict[str, Any]], out: Path, counts: dict[int, Packets], relief_s: int) -> bool:
     # A run that breaks down leaves its history in shares.
     parts = [out / "history.jsonl", *out.glob("shares/*.jsonl")]
     events = (json.loads(line) for part in parts for line in part.read_text().splitlines())
@@ -132,9 +154,9 @@ def judge(lines: list[dict[str, Any]], out: Path, counts: dict[int, Packets]) ->
         figures = f"{offered:10} {datagrams:7} {dropped:10} {rate:7} {overdue(until):8}"
         print(f"{second:6} {figures}  {p99(second, until):.0f}")
     a_seconds_work = WAKES_A_SECOND * PAYMENTS_A_WAKE
-    cleared_s = next((s for s in range(RELIEF_S, END_S) if overdue(s) < a_seconds_work), END_S)
+    cleared_s = next((s for s in range(relief_s, END_S) if overdue(s) < a_seconds_work), END_S)
     after = p99(cleared_s + RECOVERY_S, END_S)
-    print(f"the backlog lasted {cleared_s - RELIEF_S} of the {AFTER_S} s after the squeeze")
+    print(f"the backlog lasted {cleared_s - relief_s} of the {END_S - relief_s} s after the relief")
     print(f"p99 from {RECOVERY_S} s later: {after:.0f} ms")
     return after <= NORMAL_MS
 
@@ -146,20 +168,22 @@ def main() -> int:
     parser.add_argument(
         "--headroom", type=float, default=1.5, help="the budget, over the calm rate"
     )
+    parser.add_argument("--trouble", choices=TROUBLES, default="squeeze")
     arguments = parser.parse_args()
+    trouble = TROUBLES[arguments.trouble]
     enter_own_network()
-    out, lines = arguments.out.resolve(), script()
+    out, lines = arguments.out.resolve(), script(trouble)
     out.mkdir(parents=True)
     (out / "script.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
     command = [arguments.program, "run", str(out / "script.jsonl"), "--out", str(out / "run")]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as run:
         if not any(line.startswith(b"playing") for line in run.stderr or []):
             raise SystemExit(f"the run did not begin; see {out}")
-        counts = squeeze(arguments.headroom)
+        counts = squeeze(trouble, arguments.headroom)
         _, last_words = run.communicate()
     if run.returncode not in (0, 1):
         print(f"the run has no verdict: {last_words[-600:].decode(errors='replace')}")
-    return int(not judge(lines, out / "run", counts))
+    return int(not judge(lines, out / "run", counts, trouble.relief_s))
 
 
 if __name__ == "__main__":
