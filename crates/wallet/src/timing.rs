@@ -23,7 +23,7 @@ pub(crate) const FIRST_ANSWER_MS: u64 = 15_000;
 pub(crate) const NARROW_PING_MS: u64 = 2500;
 /// A relay that was busy so lately may still be. It covers the longest pause between pings.
 pub(crate) const BUSY_MEMORY_MS: u64 = IDLE_PING_MS.1;
-/// What such a relay may add to a pong.
+/// What such a relay may add to a pong, and what any may on a quiet connection.
 pub(crate) const BUSY_PONG_MS: u64 = 3000;
 /// So that no relay can keep a phone dialling without a pause.
 pub(crate) const SOONEST_RETURN_MS: u16 = 1000;
@@ -93,8 +93,10 @@ pub(crate) const VERDICT_WAIT_MS: u64 = 30_000;
 
 // Opening, closing and the chain
 
-/// While the chain is silent, the pause between questions that can wait doubles within these bounds.
-pub(crate) const CHAIN_BACKOFF: Backoff = Backoff::between(8000, 64_000);
+/// While the chain fails, the pause between questions that can wait doubles within these bounds.
+pub(crate) const CHAIN_BACKOFF: Backoff = Backoff::between(1000, 64_000);
+/// The least of them after a question that timed out, which has cost every replica a connection.
+pub(crate) const SILENT_CHAIN_MS: u64 = 32_000;
 /// Promise 3. Letters that are still there after it may never be claimed.
 pub(crate) const LETTERS_FIRST_MS: u64 = 30_000;
 /// Before a relay that has refused a channel is asked again.
@@ -120,7 +122,13 @@ pub(crate) const OWED_PATIENCE_MS: u64 = 4000;
 pub(crate) const TOWER_SKEW_MS: u64 = 5000;
 /// Between tries to reach the towers, once several have failed.
 pub(crate) const ROUTE_BACKOFF: Backoff = Backoff::between(2000, 8000);
-/// The least of them. Near its deadline, full pauses would use up the blocks that a claim has left.
+/// The same for a mere question. The longest leaves its answer time before the phone reads the chain.
+pub(crate) const QUESTION_BACKOFF: Backoff = Backoff::between(4000, 16_000);
+/// From a question's failure through the relay to the first dial of towers for one.
+pub(crate) const FIRST_CALL_MS: u64 = 4000;
+/// Between later such dials, each of which costs towers more than a whole wake. It doubles twice each time.
+pub(crate) const CALL_BACKOFF: Backoff = Backoff::between(16_000, 256_000);
+/// The least pause of a claim. Near its deadline, full pauses would use up the blocks that a claim has left.
 pub(crate) const CLAIM_PAUSE_MS: u64 = 250;
 /// The most that an envelope's size adds to the wait for the relay (R19). An honest relay shows no
 /// more letters than the link carries in this time, and their record is smaller.

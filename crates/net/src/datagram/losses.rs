@@ -19,6 +19,11 @@ pub struct CleanRun(u8);
 impl CleanRun {
     pub const LONG: Self = Self(CLEAN_RUN);
 
+    /// Whether the last packet came by datagram.
+    pub fn has_begun(self) -> bool {
+        self.0 > 0
+    }
+
     /// Whether the link needs no copies.
     pub fn is_long(self) -> bool {
         self.0 >= CLEAN_RUN

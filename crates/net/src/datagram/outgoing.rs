@@ -33,6 +33,8 @@ const LONGEST_BUSY: Duration = Duration::from_secs(30);
 const STALLED_ROUND: u32 = 2;
 /// or has been lost this often while others arrived.
 const STALLED_LOSSES: u8 = 4;
+/// Where datagrams are trusted, it takes so many more of either. On a fast link that is about 6 s.
+pub const TRUSTED_TRIES: u8 = 3;
 
 #[derive(Default)]
 pub struct Outgoing {
@@ -88,7 +90,12 @@ impl Flight {
     }
 
     fn is_stalled(&self) -> bool {
-        self.tries.round() >= STALLED_ROUND || self.losses >= STALLED_LOSSES
+        self.has_been_stalled_for(0)
+    }
+
+    fn has_been_stalled_for(&self, tries: u8) -> bool {
+        self.tries.round() >= STALLED_ROUND + u32::from(tries)
+            || self.losses >= STALLED_LOSSES + tries
     }
 
     /// A loss among packets that arrive is no reason to wait longer for the next.
@@ -158,6 +165,10 @@ impl Outgoing {
 
     pub fn is_stalled(&self) -> bool {
         self.flights.iter().any(Flight::is_stalled)
+    }
+
+    pub fn is_long_stalled(&self) -> bool {
+        self.flights.iter().any(|it| it.has_been_stalled_for(TRUSTED_TRIES))
     }
 
     pub fn acknowledge(

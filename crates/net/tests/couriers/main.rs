@@ -53,6 +53,7 @@ fn both_streams_arrive_whole_and_in_order_in_any_weather() {
             per_byte: ms(random.random_range(0..2)),
             max_bytes: if random.random() { 1200 } else { 548 },
             has_tcp: random.random(),
+            trusts_datagrams: seed % 2 == 1,
             queue_bytes: [u32::MAX, 64_000, 5000][seed as usize % 3],
         };
         let mut network = Network::new(weather, seed);
@@ -483,6 +484,20 @@ fn when_datagrams_stop_passing_a_pipe_stands_in_for_a_while() {
     network.sent.clear();
     network.say(PHONE, 400);
     assert_eq!(network.data_bytes(|it| it.way == Way::Pipe), 0);
+}
+
+#[test]
+fn a_phone_that_trusts_datagrams_opens_a_pipe_only_after_a_long_silence_and_then_trusts_no_more() {
+    let mut network = greeted(Weather { trusts_datagrams: true, ..FAIR });
+    assert!(network.ends[PHONE].courier.experience().clean_run.has_begun());
+    network.weather.loss = 1.0;
+    network.write(PHONE, 400);
+    network.run_for(ms(5000));
+    assert_eq!(network.data_bytes(|it| it.way == Way::Pipe), 0);
+    network.run_for(ms(5000));
+    assert!(network.has_all(SERVER));
+    network.say(SERVER, 400);
+    assert!(!network.ends[PHONE].courier.experience().clean_run.has_begun());
 }
 
 #[test]

@@ -42,6 +42,8 @@ pub struct Weather {
     pub queue_bytes: u32,
     pub max_bytes: usize,
     pub has_tcp: bool,
+    /// What the phone expects, rightly or not.
+    pub trusts_datagrams: bool,
 }
 
 pub const FAIR: Weather = Weather {
@@ -54,6 +56,7 @@ pub const FAIR: Weather = Weather {
     queue_bytes: u32::MAX,
     max_bytes: MAX_DATAGRAM_BYTES,
     has_tcp: true,
+    trusts_datagrams: false,
 };
 
 #[derive(Clone)]
@@ -113,8 +116,10 @@ impl Network {
             End { courier, written, read, next_number, busy_until, has_pipe }
         };
         let (round_trip, experience) = (weather.round_trip, Experience { clean_run, kbit_s: 0 });
+        let trusts_datagrams = weather.trusts_datagrams;
+        let outlook = Outlook { round_trip, experience, trusts_datagrams, ..Outlook::default() };
         let ends = [
-            Courier::dialler(address(1), Outlook { round_trip, experience, ..Outlook::default() }),
+            Courier::dialler(address(1), outlook),
             Courier::answering(round_trip.as_millis() as u16, clean_run.is_long()),
         ];
         let (sent, steps, step_count, is_dialling, credit) = Default::default();

@@ -78,6 +78,35 @@ async fn frames_and_a_close_from_either_end_arrive_on_every_kind_of_network() {
 }
 
 #[tokio::test]
+async fn a_phone_that_wrongly_trusts_datagrams_gets_through_on_every_kind_of_network() {
+    let visit = async |(tcp, passes): (Tcp, Passes)| {
+        let (mut client, mut server) = (Node::client(), Node::relay(&free_address(), PHONES).await);
+        let middlebox = Middlebox::start(&server.address, tcp, passes).await;
+        let outlook = Outlook { trusts_datagrams: true, ..Outlook::default() };
+        let outbound =
+            client.board.dial_by_datagram(dial_to(&[&middlebox.address], PHONES), outlook);
+        let inbound = server.answer(b"welcome").await;
+        assert_eq!(client.frame(outbound).await, b"welcome");
+        let mut pair = Pair { client, server, outbound, inbound };
+        exchange(&mut pair, &[900, 5000]).await;
+        exchange(&mut pair, &[10]).await;
+    };
+    futures_util::future::join_all(NETWORKS.map(visit)).await;
+}
+
+#[tokio::test]
+async fn a_phone_that_trusts_datagrams_opens_no_tcp_connection_for_an_answer_that_is_only_late() {
+    let silent = tokio::net::UdpSocket::bind(free_address()).await.unwrap();
+    let address = silent.local_addr().unwrap().to_string();
+    let (phone, tcp) = (Node::client(), tokio::net::TcpListener::bind(&address).await.unwrap());
+    let (began, outlook) =
+        (std::time::Instant::now(), Outlook { trusts_datagrams: true, ..Outlook::default() });
+    phone.board.dial_by_datagram(dial_to(&[&address], PHONES), outlook);
+    eventually(tcp.accept()).await.unwrap();
+    assert!(began.elapsed() >= Duration::from_secs(3));
+}
+
+#[tokio::test]
 async fn an_answer_followed_at_once_by_a_close_arrives_on_every_kind_of_network() {
     for (tcp, passes) in NETWORKS {
         let (mut phone, mut server) = (Node::client(), Node::relay(&free_address(), PHONES).await);

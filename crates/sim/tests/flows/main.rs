@@ -51,6 +51,7 @@ mod steps;
 mod summons;
 mod takeovers;
 mod trickles;
+mod waiting_phones;
 mod waits;
 mod waivers;
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tallyfern_channel::Channel;
-use tallyfern_net::datagram::{Experience, Outlook};
+use tallyfern_net::datagram::{Experience, Outlook, Urgency};
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::directory::Directory;
@@ -66,7 +66,12 @@ impl Wallet {
         let is_sparing = self.parts.link.effort().is_sparing(self.parts.context.now_ms());
         let (urgency, experience) =
             (self.parts.link.effort().urgency(), self.parts.link_history.experience());
-        Outlook { round_trip, is_shared, is_sparing, urgency, experience }
+        // R19: the first direct tries of an owed record take both ways at once.
+        let routing = &self.parts.towers.routing;
+        let is_pressed = urgency == Urgency::Deadline
+            || (routing.owed_since_ms().is_some() && !routing.is_lost());
+        let trusts_datagrams = experience.clean_run.has_begun() && !is_pressed;
+        Outlook { round_trip, is_shared, is_sparing, trusts_datagrams, urgency, experience }
     }
 
     /// What the transport has seen of `link`, for the next [`Self::outlook`].

@@ -71,6 +71,9 @@ impl CountAttestationsHandler<'_> {
         if agree(Finding::Late) {
             self.towers.note_late_claim(sent.errand.claim);
         }
+        if agree(Finding::Behind) {
+            self.towers.on_group_behind(sent);
+        }
         if let Some(refusal) = Refusal::of(answer.finding).filter(|_| agree(answer.finding)) {
             self.towers.note_refusal(refusal);
         }

@@ -8,10 +8,12 @@ use tallyfern_wire::directory::{RelayStatus, SignedDirectory};
 use tallyfern_wire::phone::{Hello, ToPhone};
 use tallyfern_wire::{Height, codec, frame};
 
+use crate::backoff::idle_silence_ms;
 use crate::borrows::FindDirectoryHandler;
 use crate::io::{LinkId, Output};
 use crate::parts::relays::directory_lookup::Source;
-use crate::timing::{GLANCE_MS, IDLE_SILENCE_MS, SILENCE_MS, SILENT_WAKE_MS, SLOW_DIAL_MS};
+use crate::records::home::Home;
+use crate::timing::{GLANCE_MS, SILENCE_MS, SILENT_WAKE_MS, SLOW_DIAL_MS};
 
 /// A claim with more left ends in time on any link.
 const NEAR_BLOCKS: Height = 30;
@@ -36,7 +38,8 @@ impl FindDirectoryHandler<'_> {
             self.patience.set_waited_ms(0);
         }
         let was_cut = self.link.was_cut();
-        let idle_ms = if self.link.effort().is_idle() { self.idle_silence_ms() } else { 0 };
+        let lot = self.channels.usable_home().map_or(0, Home::lot);
+        let idle_ms = if self.link.effort().is_idle() { idle_silence_ms(lot) } else { 0 };
         let at_ms = since_ms + SILENCE_MS + idle_ms + if was_cut { 0 } else { SLOW_DIAL_MS };
         let is_early = self.directory_lookup.follows_silence() && !self.needs_link_for_claim();
         if is_early || (is_dialled && self.effects.is_due(self.context, at_ms)) {
@@ -44,13 +47,6 @@ impl FindDirectoryHandler<'_> {
             self.begin_round(false);
         }
         self.call_next_source();
-    }
-
-    /// It differs between phones, as all of a relay's lose it together.
-    fn idle_silence_ms(&self) -> u64 {
-        let lot = self.channels.usable_home().map_or(0, |home| home.ticket.tag.0[0]);
-        let (least_ms, most_ms) = IDLE_SILENCE_MS;
-        least_ms + (most_ms - least_ms) * u64::from(lot) / 256
     }
 
     /// The relay closes over a claim that is still open at its deadline, and the link may be narrow.

@@ -21,7 +21,7 @@ use crate::io::ChainAnswer;
 use crate::parts::chain::directory::DirectoryCheck;
 use crate::parts::chain::facts::Facts;
 use crate::parts::chain::waivers::Waivers;
-use crate::timing::{CHAIN_BACKOFF, EAGER_MS};
+use crate::timing::{CHAIN_BACKOFF, EAGER_MS, SILENT_CHAIN_MS};
 
 /// How often a phone that stays awake looks again at what is not yet buried (R22).
 const RECHECK_BLOCKS: u64 = 10;
@@ -60,7 +60,7 @@ pub(crate) struct ChainWatch {
     /// `None` until a query of this coverage has been answered, or has failed.
     recheck_at_ms: Option<u64>,
     not_before_ms: u64,
-    /// When the last question timed out, and the pause before another that can wait.
+    /// When the last question failed, and the pause before another that can wait.
     silence: Option<(u64, u64)>,
     /// On a slow link: when a question would find the funding final, and the round trip.
     final_at_ms: Option<(u64, u64)>,
@@ -152,13 +152,13 @@ impl ChainWatch {
             self.asked.take()?;
         self.tried_anchor = to_anchor.or(self.tried_anchor);
         self.not_before_ms = if only_rechecks { 0 } else { now_ms + block_ms / 2 };
-        self.recheck_at_ms = Some(now_ms + RECHECK_BLOCKS * block_ms);
         let answer = answer.filter(|it| {
             (it.outputs.len(), it.coins.len()) == (asked.len(), page.len() + void.len())
         });
         let pause_ms = CHAIN_BACKOFF.next_ms(self.silence.map_or(0, |(_, pause_ms)| pause_ms));
-        self.silence =
-            (answer.is_none() && now_ms >= at_ms + EAGER_MS).then_some((now_ms, pause_ms));
+        let least_ms = if now_ms >= at_ms + EAGER_MS { SILENT_CHAIN_MS } else { 0 };
+        self.silence = answer.is_none().then_some((now_ms, pause_ms.max(least_ms)));
+        self.recheck_at_ms = Some(self.spared_until_ms().max(now_ms + RECHECK_BLOCKS * block_ms));
         let ChainAnswer { tip: block, fee_rate, outputs, coins, .. } = answer?;
         let statuses: BTreeMap<_, _> = asked.into_iter().zip(outputs).collect();
         let spent = statuses.iter().filter_map(|(outpoint, status)| match status {

@@ -210,7 +210,8 @@ impl Connection {
             let clear_ms = self.uploaded_ms.max(self.downloaded_ms).max(self.shared_ms).max(now_ms);
             let download_ms = if self.may_be_narrow() { SLOW_FRAME_MS } else { 0 };
             let was_busy = self.busy_until_ms > 0 && now_ms < self.busy_until_ms + BUSY_MEMORY_MS;
-            let queue_ms = if was_busy { BUSY_PONG_MS } else { 0 };
+            // Otherwise a little loss would send thousands of idle phones dialling.
+            let queue_ms = if was_busy || self.is_quiet(now_ms) { BUSY_PONG_MS } else { 0 };
             self.dead_at_ms = Some(clear_ms + patience_ms + download_ms.max(queue_ms));
         }
         frames

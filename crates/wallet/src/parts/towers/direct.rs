@@ -69,6 +69,13 @@ impl Direct {
         heard.count() >= directory.quorum(group)
     }
 
+    /// Whether those that have answered still have their links, so that a question waits for no dial.
+    pub fn has_quorum_linked(&self, group: GroupId, directory: &Directory) -> bool {
+        let is_linked = |id| self.heard.contains(&id) && self.links.contains_key(&id);
+        directory.group(group).filter(|tower| is_linked(tower.id)).count()
+            >= directory.quorum(group)
+    }
+
     /// Ends the calls that are decided, and gives the groups that were silent.
     pub fn take_silent(&mut self, now_ms: u64, directory: &Directory) -> Vec<GroupId> {
         let mut calls = std::mem::take(&mut self.calls);

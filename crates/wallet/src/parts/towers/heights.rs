@@ -50,6 +50,8 @@ pub(crate) struct KnownHeight {
     came_ms: u64,
     /// When towers last gave a height, or the phone turned to the chain for want of one.
     heard_ms: Option<u64>,
+    /// When towers were last asked that have said that they lack the chain.
+    behind_ms: Option<u64>,
     /// It was given for the channel before a splice, so it says nothing of this one's funding.
     is_inherited: bool,
     /// The lowest that towers or the chain have given in this wake, which began no later.
@@ -86,9 +88,15 @@ impl KnownHeight {
         (self.known, self.woke_by, self.is_inherited) = (old.known, old.woke_by, true);
     }
 
-    /// `since_ms` is the start of the coverage.
-    pub fn overdue_ms(&self, since_ms: u64) -> u64 {
-        self.heard_ms.map_or(since_ms, |ms| ms + IDLE_QUESTION_MS) + UNHEARD_MS
+    /// `since_ms` is the start of the coverage. While towers keep saying that they lack the chain, that
+    /// counts as their word for up to `grace_ms`: the chain is then most likely down.
+    pub fn overdue_ms(&self, since_ms: u64, grace_ms: u64) -> u64 {
+        let due_ms = self.heard_ms.map_or(since_ms, |ms| ms + IDLE_QUESTION_MS);
+        self.behind_ms.unwrap_or(0).clamp(due_ms, due_ms + grace_ms) + UNHEARD_MS
+    }
+
+    pub fn hear_of_no_chain(&mut self, asked_ms: u64) {
+        self.behind_ms = self.behind_ms.max(Some(asked_ms));
     }
 
     pub fn take(&mut self, heights: Heights, asked_ms: u64, now_ms: u64) {

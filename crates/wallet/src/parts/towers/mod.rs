@@ -1,5 +1,6 @@
 //! The phone's side of its towers: the height, and the requests that are under way.
 
+pub(crate) mod asking;
 pub(crate) mod closed_claims;
 pub(crate) mod direct;
 pub(crate) mod heights;
@@ -13,10 +14,11 @@ use tallyfern_wire::{GroupId, Height, StateNumber};
 use crate::context::Context;
 use crate::effects::Effects;
 use crate::io::Output;
+use crate::parts::towers::asking::Asking;
 use crate::parts::towers::direct::Direct;
 use crate::parts::towers::heights::KnownHeight;
 use crate::parts::towers::keys::Keys;
-use crate::parts::towers::requests::{Errand, Requests, Wait};
+use crate::parts::towers::requests::{Errand, Requests, Sent, Wait};
 use crate::parts::towers::route::{Route, Routing};
 use crate::records::status::Refusal;
 
@@ -33,6 +35,7 @@ enum Recount {
 #[derive(Default)]
 pub(crate) struct Towers {
     pub routing: Routing,
+    pub asking: Asking,
     pub requests: Requests,
     pub height: KnownHeight,
     pub keys: Keys,
@@ -75,6 +78,7 @@ impl Towers {
     /// The directory has opened or retired a group.
     pub fn on_regrouping(&mut self) {
         self.routing.start_over();
+        self.asking = Asking::default();
         self.recount = Recount::Due;
     }
 
@@ -113,6 +117,9 @@ impl Towers {
         let requests = &mut self.requests;
         if let Some(sent) = requests.sent(number).filter(|sent| !sent.route.is_direct()) {
             self.turned_down = Some((sent.group, sent.errand));
+            if !sent.errand.is_upload() && sent.route.next().is_direct() {
+                self.asking.hasten_first_call();
+            }
             requests.call_reserve(number);
             self.give_up(number, context);
         }
@@ -122,6 +129,26 @@ impl Towers {
     pub fn skip_turned_down(&mut self, order: &[GroupId], errand: Errand) {
         if self.turned_down.take() == Some((self.routing.route().group(order), errand)) {
             self.routing.go_direct();
+        }
+    }
+
+    /// A group that has answered through the relay would give a dial the same answer.
+    pub fn skip_answered(&mut self, order: &[GroupId], now_ms: u64) {
+        while let route = self.routing.route()
+            && route.is_direct()
+            && self.asking.take_behind(route.group(order))
+        {
+            self.routing.on_failure(route, false, now_ms);
+        }
+    }
+
+    /// So many of the group say that they lack the chain, that it has no quorum.
+    pub fn on_group_behind(&mut self, sent: Sent) {
+        if !sent.errand.is_upload() {
+            self.height.hear_of_no_chain(sent.at_ms);
+            if !sent.route.is_direct() {
+                self.asking.note_behind(sent.group);
+            }
         }
     }
 
@@ -136,6 +163,7 @@ impl Towers {
     /// Towers that refuse records still tell the height.
     pub fn on_quorum(&mut self, route: Route, is_upload: bool) {
         self.routing.on_quorum(route, is_upload);
+        self.asking = Asking::default();
         self.refusal.take_if(|it| is_upload || *it == Refusal::Behind);
     }
 

@@ -8,7 +8,7 @@ use crate::timing::{CLAIM_PAUSE_MS, ROUTE_BACKOFF};
 /// When every route has failed this often, the phone pauses between tries.
 const QUICK_FAILURES: u32 = 8;
 /// Pauses leave a claim time for at least this many more tries.
-const TRIES_LEFT: u64 = 256;
+pub(crate) const TRIES_LEFT: u64 = 256;
 const ROUTES_PER_PAIR: u32 = 4;
 /// What goes directly may have to dial first.
 pub(crate) const DIRECT_ROUND_TRIPS: u64 = 4;

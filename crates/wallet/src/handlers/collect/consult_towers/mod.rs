@@ -5,9 +5,11 @@ mod sending;
 use tallyfern_wire::GroupId;
 use tallyfern_wire::phone::Question;
 
+use crate::backoff::idle_silence_ms;
 use crate::borrows::ConsultTowersHandler;
 use crate::parts::towers::heights::Heights;
 use crate::parts::towers::requests::Wait;
+use crate::parts::towers::route::TRIES_LEFT;
 use crate::records::home::Home;
 
 impl ConsultTowersHandler<'_> {
@@ -64,18 +66,23 @@ impl ConsultTowersHandler<'_> {
         if !is_upload && (self.channels.next.is_some() || !self.channels.home().is_exposed()) {
             return;
         }
-        self.read_chain_if_unheard();
+        let is_claiming =
+            errand.claim.is_some() || !self.channels.home().channel.state().claims.is_empty();
+        self.read_chain_if_unheard(is_claiming);
         self.recheck_silences();
         let is_urgent =
             is_upload || self.payments().offer_awaits_height() || self.towers.is_recount_due();
-        let time_left_ms = errand.claim.map(|_| self.claims().time_left_ms());
+        let time_left_ms = errand.claim.map(|_| self.time_left_for_tries_ms());
         let (is_wanted, towers) = (self.heights().wants_height(), &mut *self.towers);
         towers.routing.set_owing(is_upload, now_ms);
         if towers.requests.awaits(errand) {
             return;
         }
         let wanted_ms = if is_urgent { 0 } else { towers.height.next_question_ms(is_wanted) };
-        let due_ms = towers.routing.not_before_ms(time_left_ms).max(wanted_ms);
+        let due_ms = match is_upload {
+            true => towers.routing.not_before_ms(time_left_ms),
+            false => towers.asking.next_question_ms().max(wanted_ms),
+        };
         let owed_since_ms = towers.routing.owed_since_ms();
         let patience_ms = self.claims().relays_share_ms(errand).min(self.owed_patience_ms());
         let is_overdue =
@@ -89,8 +96,6 @@ impl ConsultTowersHandler<'_> {
         if !can_go || !self.effects.is_due(self.context, due_ms) {
             return;
         }
-        let is_claiming =
-            errand.claim.is_some() || !self.channels.home().channel.state().claims.is_empty();
         if !is_claiming && is_overdue && self.has_called_all_in_vain() {
             self.find_directory().seek_other_towers();
         }
@@ -101,12 +106,44 @@ impl ConsultTowersHandler<'_> {
             self.towers.routing.go_direct();
         }
         if !is_upload {
-            return self.ask();
+            return self.ask_in_turn();
         }
         let order = self.heights().group_order();
         self.towers.skip_turned_down(&order, errand);
         let route = self.towers.routing.route();
         self.upload(errand, route, |wallet, bytes| wallet.wait_for(route, errand, bytes));
+    }
+
+    /// With no height the deadline may be near, and a pause is then a small part of the wait so far.
+    fn time_left_for_tries_ms(&self) -> u64 {
+        let now_ms = self.context.now_ms();
+        match self.towers.height.reckoned(now_ms, self.directory.block_ms) {
+            Some(_) => self.claims().time_left_ms(),
+            None => now_ms.saturating_sub(self.context.online_since_ms()) * TRIES_LEFT / 8,
+        }
+    }
+
+    /// A question that may not dial yet goes through the relay again, which leaves the route as it is.
+    fn ask_in_turn(&mut self) {
+        let (now_ms, lot) = (self.context.now_ms(), self.channels.home().lot());
+        let (order, first) = (self.heights().group_order(), self.heights().first_route());
+        let towers = &mut *self.towers;
+        towers.skip_answered(&order, now_ms);
+        let mut route = towers.routing.route();
+        if route.is_direct()
+            && !towers.direct.has_quorum_linked(route.group(&order), &self.directory)
+        {
+            if self.effects.is_due(self.context, towers.asking.next_call_ms(now_ms, lot)) {
+                towers.asking.on_call(now_ms, lot);
+            } else if !towers.asking.has_called() {
+                return;
+            } else {
+                route =
+                    if towers.asking.is_turn_of_first() { first } else { route.through_relay() };
+            }
+        }
+        towers.asking.on_question(now_ms, lot);
+        self.ask(route);
     }
 
     /// The chain's height serves until the new channel's towers answer, which saves a top-up a round trip.
@@ -120,9 +157,10 @@ impl ConsultTowersHandler<'_> {
     }
 
     /// A relay that talks, but passes no question on, must not hide that it has published.
-    fn read_chain_if_unheard(&mut self) {
+    fn read_chain_if_unheard(&mut self, is_claiming: bool) {
         let (since_ms, now_ms) = (self.context.online_since_ms(), self.context.now_ms());
-        let overdue_ms = self.towers.height.overdue_ms(since_ms);
+        let grace_ms = if is_claiming { 0 } else { idle_silence_ms(self.channels.home().lot()) };
+        let overdue_ms = self.towers.height.overdue_ms(since_ms, grace_ms);
         if self.effects.is_due(self.context, overdue_ms) {
             self.towers.height.hear_otherwise(now_ms);
             self.suspect_close().suspect_close();

@@ -37,8 +37,7 @@ impl ConsultTowersHandler<'_> {
         Question { request, group, challenge, reserve }
     }
 
-    pub(super) fn ask(&mut self) {
-        let route = self.towers.routing.route();
+    pub(super) fn ask(&mut self, route: Route) {
         let wait = self.wait_for(route, Errand::default(), 0);
         let question @ Question { request, group, challenge, reserve } =
             self.new_question(route, wait);
