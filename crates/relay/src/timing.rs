@@ -53,7 +53,7 @@ pub(crate) const HOPELESS_GAP_MS: u64 = 500;
 /// How far they may run ahead of that pace.
 pub(crate) const STRANDED_BURST_MS: u64 = 1000;
 /// Such a phone is then greeted all the same, well before a cutoff that was far has come.
-pub(crate) const STRANDED_LONGEST_MS: u64 = 60_000;
+pub(crate) const STRANDED_LONGEST_MS: u64 = 120_000;
 /// A start counts twice as much for each such time of overload, and half for each without. Otherwise
 /// one quiet turn would start more than a relay that is short of CPU can finish in seconds.
 pub(crate) const DOUBLING_MS: u64 = 250;

@@ -12,19 +12,46 @@ use crate::effects::{Effects, Timer};
 use crate::parts::towers::{Need, Prospect};
 use crate::timing::{HOPELESS_GAP_MS, STRANDED_BURST_MS, STRANDED_GAP_MS, STRANDED_LONGEST_MS};
 
-/// Once their towers are back, so many stand in line again at each look, and one more after so many
-/// looks. A link may be up only for a moment, and the line would let a crowd in within a second.
-const RETURNS: (usize, usize) = (4, 4);
+/// Once their towers are back, so many stand in line again at once. The line would let a crowd in within a
+/// second, on top of the usual wakes, and so jam a network that has little room.
+const RETURN_BURST: f64 = 16.0;
+/// So many more return at each look, which is 8 a second.
+const LEAST_RETURNS: f64 = 1.0;
+/// What that gains at each look that leaves some behind, which is 2 a second in each second.
+const RETURNS_GROWTH: f64 = 1.0 / 32.0;
+/// Commits that take this long are the first sign of a queue, and halve that gain at each look.
+const QUEUED_COMMIT_MS: u64 = 120;
 
 #[derive(Default)]
 pub(super) struct Stranded {
-    /// The looks in a row that have left some aside whose towers were back.
-    full_looks: usize,
+    /// Of the burst.
+    used_returns: f64,
+    more_returns: f64,
+    looked_at_ms: u64,
     free_at_ms: u64,
-    next_look_ms: u64,
 }
 
 impl Stranded {
+    fn next_look_ms(&self) -> u64 {
+        self.looked_at_ms + STRANDED_GAP_MS
+    }
+
+    /// Gives how many may return.
+    fn begin_look(&mut self, now_ms: u64) -> usize {
+        let looks = (now_ms - std::mem::replace(&mut self.looked_at_ms, now_ms)) / STRANDED_GAP_MS;
+        let earned = looks as f64 * (LEAST_RETURNS + self.more_returns);
+        self.used_returns = (self.used_returns - earned).max(-self.more_returns);
+        (RETURN_BURST - self.used_returns) as usize
+    }
+
+    fn end_look(&mut self, returned: usize, has_left_some: bool, commit_ms: u64) {
+        self.used_returns += returned as f64;
+        self.more_returns = match has_left_some && commit_ms < QUEUED_COMMIT_MS {
+            true => self.more_returns + RETURNS_GROWTH,
+            false => self.more_returns / 2.0,
+        };
+    }
+
     fn take_turn(&mut self, prospect: Prospect, now_ms: u64) -> bool {
         let has_turn = self.free_at_ms <= now_ms + STRANDED_BURST_MS;
         if has_turn {
@@ -56,24 +83,23 @@ impl Pace {
 
     /// Those whose towers are back, or whose turn has come, stand in line again.
     pub fn look_aside(&mut self, prospect_of: impl Fn(Need) -> Prospect, now_ms: u64) {
-        if now_ms < self.stranded.next_look_ms || self.lobby.aside().next().is_none() {
+        if now_ms < self.stranded.next_look_ms() || self.lobby.aside().next().is_none() {
             return;
         }
-        self.stranded.next_look_ms = now_ms + STRANDED_GAP_MS;
         let (mut judged, mut back) = (BTreeMap::new(), Vec::new());
-        let (most, mut ready) = (RETURNS.0 + self.stranded.full_looks / RETURNS.1, 0);
+        let (most, mut ready) = (self.stranded.begin_look(now_ms), 0);
         for (since_ms, connection, need) in self.lobby.aside() {
             let prospect = *judged.entry(need).or_insert_with(|| prospect_of(need));
-            if prospect == Prospect::AtOnce {
+            if since_ms + STRANDED_LONGEST_MS <= now_ms {
+                back.push((connection, None));
+            } else if prospect == Prospect::AtOnce {
                 ready += 1;
                 back.extend((ready <= most).then_some((connection, Some(need))));
-            } else if self.stranded.take_turn(prospect, now_ms)
-                || since_ms + STRANDED_LONGEST_MS <= now_ms
-            {
+            } else if self.stranded.take_turn(prospect, now_ms) {
                 back.push((connection, None));
             }
         }
-        self.stranded.full_looks = if ready > most { self.stranded.full_looks + 1 } else { 0 };
+        self.stranded.end_look(ready.min(most), ready > most, self.delay.peak_ms());
         for (connection, need) in back {
             self.lobby.bring_back(connection, need, &mut self.line);
         }
@@ -81,7 +107,7 @@ impl Pace {
 
     pub(super) fn plan_look_aside(&self, now_ms: u64, effects: &mut Effects) {
         if self.lobby.aside().next().is_some() {
-            effects.is_due(self.stranded.next_look_ms.max(now_ms + 1), Timer::Line);
+            effects.is_due(self.stranded.next_look_ms().max(now_ms + 1), Timer::Line);
         }
     }
 }
