@@ -2,11 +2,20 @@
 
 use crate::borrows::SpeedQuery;
 use crate::parts::link::connection::{Connection, transfer_ms};
+use crate::timing::NARROW_DIAL_MS;
 
 impl SpeedQuery<'_> {
     /// A restore calls many servers at once, and has no session that could tell how wide its link is.
     pub fn is_link_unmeasured(&self) -> bool {
         self.recovery.restore.is_some() || self.backup_fetch.is_calling(self.relays.relay)
+    }
+
+    /// Whether the link may be narrow by what the phone has timed, and not only by the relay's notice.
+    pub fn has_been_slow(&self) -> bool {
+        self.is_link_unmeasured()
+            || self.link.is_narrow()
+            || self.link.slow_round_trip_ms().is_some()
+            || self.link.dial_and_round_trip_ms().is_some_and(|it| it.0 >= NARROW_DIAL_MS)
     }
 
     /// How long an answer that needs `round_trips` may take.

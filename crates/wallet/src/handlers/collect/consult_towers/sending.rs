@@ -9,6 +9,7 @@ use tallyfern_wire::{GroupId, TowerId, codec};
 
 use crate::borrows::ConsultTowersHandler;
 use crate::io::Output;
+use crate::parts::link::connection::transfer_ms;
 use crate::parts::towers::keys::Keys;
 use crate::parts::towers::requests::{Errand, Sent, Wait};
 use crate::parts::towers::route::{DIRECT_ROUND_TRIPS, Route};
@@ -161,15 +162,20 @@ impl ConsultTowersHandler<'_> {
             _ => u64::MAX,
         };
         let mut patience_ms = self.speed().patience_ms(round_trips);
+        let mut upload_ms = self.speed().upload_ms(copies * bytes);
         if !route.is_direct() {
-            // R19: a busy relay gets its longer wait once, and not again for each group.
+            // R19: a relay that says it is busy, or announces a long frame, gets its longer wait once,
+            // and not again for each group.
             let (now_ms, since_ms) = (self.context.now_ms(), self.towers.routing.owed_since_ms());
             let owed_ms = since_ms.map_or(0, |ms| now_ms.saturating_sub(ms));
             patience_ms =
                 patience_ms.max(self.speed().relayed_patience_ms().saturating_sub(owed_ms));
+            if owed_ms > 0 && !self.speed().has_been_slow() {
+                upload_ms = transfer_ms(bytes, false);
+            }
         }
         let patience_ms = patience_ms.min(longest_ms);
-        let mut wait_ms = patience_ms + self.speed().upload_ms(copies * bytes);
+        let mut wait_ms = patience_ms + upload_ms;
         if !route.is_direct() {
             // The relay chooses how large a batch is, and how narrow the link seems.
             let longest_ms = patience_ms.saturating_add(RELAYED_TRANSFER_MS);
