@@ -184,7 +184,7 @@ fn a_phone_whose_towers_lack_the_chain_reads_it_within_minutes_and_seldom_if_it_
 #[test]
 fn a_relay_that_passes_on_one_word_of_no_chain_and_no_more_puts_the_read_off_by_nothing() {
     let mut watch = Watch::begin(Business::Letter, Stuck::TowersWithoutChain);
-    watch.world.run_for(500);
+    watch.world.run_for(700);
     assert_eq!(watch.world.wallet(PHONE).obstacle(), Some(Obstacle::Refused(Refusal::Behind)));
     watch.world.tap(|frame, _| match frame.from {
         Party::Tower(_) => Action::Drop,
@@ -248,7 +248,11 @@ fn a_crowd_whose_towers_stand_still_waits_at_its_relay_and_is_paid_once_they_are
     world.run_for(9000);
     stall_towers(&mut world, false);
     assert!(world.run_until(8000, are_all_paid));
-    assert!(diallers.borrow().len() <= 45, "{} have dialled towers", diallers.borrow().len());
+    assert!(
+        diallers.borrow().len() <= PAYEES / 2,
+        "{} have dialled towers",
+        diallers.borrow().len()
+    );
 }
 
 #[test]
