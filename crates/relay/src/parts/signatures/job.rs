@@ -1,21 +1,8 @@
 //! Work that another thread may do while the logic goes on.
 
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::{Arc, Mutex};
 
-use rayon::{ThreadPool, ThreadPoolBuilder};
-
-/// They keep ahead of the one thread that decides.
-const MAX_THREADS: usize = 4;
-static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let pool = ThreadPoolBuilder::new().num_threads(cores.min(MAX_THREADS));
-    pool.thread_name(|_| "signer".into()).build().expect("threads can be started")
-});
-
-/// For work whose result nobody waits for.
-pub(super) fn run_beside(work: impl FnOnce() + Send + 'static) {
-    POOL.spawn_fifo(work);
-}
+use super::pool::run_beside;
 
 /// Whichever thread gets to it first does it, so the logic never waits in the pool's line.
 pub(crate) struct Job<T>(Arc<Mutex<Stage<T>>>);
@@ -43,7 +30,7 @@ impl<T: Send + 'static> Job<T> {
     pub fn start(work: impl FnOnce() -> T + Send + 'static) -> Self {
         let stage = Arc::new(Mutex::new(Stage { work: Some(Box::new(work)), result: None }));
         let unless_dropped = Arc::downgrade(&stage);
-        POOL.spawn_fifo(move || {
+        run_beside(move || {
             unless_dropped.upgrade().inspect(|it| run_unless_begun(it));
         });
         Self(stage)
@@ -66,6 +53,7 @@ mod tests {
     use std::sync::mpsc;
 
     use super::*;
+    use crate::parts::signatures::pool::MAX_THREADS;
 
     #[test]
     fn a_job_is_finished_though_the_whole_pool_is_busy() {

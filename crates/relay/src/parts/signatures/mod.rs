@@ -1,6 +1,7 @@
 //! The costly work of a turn, which other cores share if the turn is large or the logic is busy.
 
 mod job;
+mod pool;
 
 use std::sync::Arc;
 
@@ -11,7 +12,8 @@ use tallyfern_wire::crypto::{DhKey, DhPublic, Secret};
 use tallyfern_wire::payment::{Face, Notice};
 use tallyfern_wire::{ConnectionId, RelayId, Tag};
 
-use self::job::{Job, run_beside};
+use self::job::Job;
+use self::pool::run_beside;
 use crate::store::Readings;
 
 /// A turn with so many inputs shares its work, and any other from so many proposals and drafts on.
