@@ -4,12 +4,14 @@ use std::sync::LazyLock;
 
 use aws_lc_rs::{aead, agreement};
 use bitcoin::hashes::{Hash, HashEngine, Hmac, HmacEngine, sha256};
-use bitcoin::secp256k1::{All, Keypair, Message, Scalar, Secp256k1, XOnlyPublicKey, schnorr};
+use bitcoin::secp256k1::{All, Message, Scalar, Secp256k1, SecretKey, XOnlyPublicKey, schnorr};
+use secp256k1::{Keypair, Parity};
 
 use crate::ids::byte_string;
 
-/// The process's one secp256k1 context.
+/// The process's secp256k1 context, for all but a [`SignKey`].
 pub static SECP: LazyLock<Secp256k1<All>> = LazyLock::new(Secp256k1::new);
+static SIGNER: LazyLock<secp256k1::Secp256k1<secp256k1::All>> = LazyLock::new(Default::default);
 
 pub const SEAL_OVERHEAD_BYTES: usize = 16;
 
@@ -43,7 +45,16 @@ pub fn sha256(bytes: &[u8]) -> [u8; 32] {
 
 /// A hash of `parts` that no other `purpose` can produce. Only the last part may vary in length.
 pub fn digest(purpose: &str, parts: &[&[u8]]) -> [u8; 32] {
-    Secret([0; 32]).derive(purpose, parts).0
+    static UNKEYED: LazyLock<HmacEngine<sha256::Hash>> =
+        LazyLock::new(|| HmacEngine::new(&[0; 32]));
+    mac(UNKEYED.clone(), purpose, parts)
+}
+
+fn mac(mut engine: HmacEngine<sha256::Hash>, purpose: &str, parts: &[&[u8]]) -> [u8; 32] {
+    engine.input(purpose.as_bytes());
+    engine.input(&[0]);
+    parts.iter().for_each(|part| engine.input(part));
+    Hmac::from_engine(engine).to_byte_array()
 }
 
 impl Secret {
@@ -56,11 +67,7 @@ impl Secret {
 
     /// A one-way child (HMAC-SHA256). Only the last part of `context` may vary in length.
     pub fn derive(&self, purpose: &str, context: &[&[u8]]) -> Secret {
-        let mut engine = HmacEngine::<sha256::Hash>::new(&self.0);
-        engine.input(purpose.as_bytes());
-        engine.input(&[0]);
-        context.iter().for_each(|part| engine.input(part));
-        Secret(Hmac::from_engine(engine).to_byte_array())
+        Secret(mac(HmacEngine::new(&self.0), purpose, context))
     }
 
     /// Encrypts and authenticates with ChaCha20-Poly1305.
@@ -127,33 +134,34 @@ pub struct SignKey(Keypair);
 
 impl SignKey {
     pub fn new(secret: Secret) -> Self {
-        Self(Keypair::from_seckey_slice(&SECP, &secret.0).expect("a hash is a valid scalar"))
+        Self(Keypair::from_seckey_byte_array(&SIGNER, secret.0).expect("a hash is a valid scalar"))
     }
 
     pub fn public(&self) -> VerifyKey {
         VerifyKey(self.0.x_only_public_key().0.serialize())
     }
 
-    pub fn keypair(&self) -> &Keypair {
-        &self.0
+    /// For ECDSA, in which the public key stands for its point with an even y.
+    pub fn even_secret(&self) -> SecretKey {
+        let secret = SecretKey::from_slice(&self.0.secret_bytes()).expect("it is a key");
+        if self.0.x_only_public_key().1 == Parity::Even { secret } else { secret.negate() }
     }
 
     /// The key of [`VerifyKey::tweaked`]. `tweak` must be a hash that covers this key.
     #[must_use]
     pub fn tweaked(&self, tweak: [u8; 32]) -> Self {
-        let tweak = Scalar::from_be_bytes(tweak).expect("a hash is a valid scalar");
-        Self(self.0.add_xonly_tweak(&SECP, &tweak).expect("a hash does not cancel its input"))
+        let tweak = secp256k1::Scalar::from_be_bytes(tweak).expect("a hash is a valid scalar");
+        Self(self.0.add_xonly_tweak(&SIGNER, &tweak).expect("a hash does not cancel its input"))
     }
 
     /// Deterministic, so a signature can be made again instead of stored.
     pub fn sign(&self, digest: [u8; 32]) -> Signature {
-        Signature(SECP.sign_schnorr_no_aux_rand(&Message::from_digest(digest), &self.0).serialize())
+        Signature(SIGNER.sign_schnorr_no_aux_rand(&digest, &self.0).to_byte_array())
     }
 
     /// With `note` as BIP 340's auxiliary data. Only this key can tell the note, by signing again.
     pub fn sign_with_note(&self, digest: [u8; 32], note: &[u8; 32]) -> Signature {
-        let message = Message::from_digest(digest);
-        Signature(SECP.sign_schnorr_with_aux_rand(&message, &self.0, note).serialize())
+        Signature(SIGNER.sign_schnorr_with_aux_rand(&digest, &self.0, note).to_byte_array())
     }
 }
 
@@ -224,6 +232,25 @@ mod tests {
         assert_eq!(key.open([0; 12], b"other", &sealed), None);
         sealed[0] ^= 1;
         assert_eq!(key.open([0; 12], b"context", &sealed), None);
+    }
+
+    /// Signatures are made again in place of being stored, also after an upgrade.
+    #[test]
+    fn a_key_signs_as_it_did_with_the_library_of_earlier_releases() {
+        for number in 0..200u8 {
+            let [secret, digest, note] = [0, 1, 2].map(|it| sha256(&[it, number]));
+            let (key, message) = (SignKey::new(Secret(secret)), Message::from_digest(digest));
+            let earlier = bitcoin::key::Keypair::from_seckey_slice(&SECP, &secret).unwrap();
+            let public = earlier.x_only_public_key().0;
+            assert_eq!(key.public().point(), Some(public));
+            let even = (public, bitcoin::key::Parity::Even);
+            assert_eq!(key.even_secret().x_only_public_key(&SECP), even);
+            let plain = SECP.sign_schnorr_no_aux_rand(&message, &earlier);
+            assert_eq!(key.sign(digest).0, plain.serialize());
+            let noted = SECP.sign_schnorr_with_aux_rand(&message, &earlier, &note);
+            assert_eq!(key.sign_with_note(digest, &note).0, noted.serialize());
+            assert_eq!(Some(key.tweaked(note).public()), key.public().tweaked(note));
+        }
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Transactions that take channel outputs with one signature, and children that bump the others.
 
 use bitcoin::hashes::Hash;
-use bitcoin::secp256k1::{Message, Parity, PublicKey, ecdsa};
+use bitcoin::secp256k1::{Message, PublicKey, ecdsa};
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::{EcdsaSighashType, OutPoint, TapSighashType, Transaction, TxOut, Witness};
 use tallyfern_wire::chain::Coin;
@@ -142,10 +142,7 @@ impl Take {
         if self.path.control.is_some() {
             return key.sign(digest);
         }
-        let secret = match key.keypair().x_only_public_key().1 {
-            Parity::Even => key.keypair().secret_key(),
-            Parity::Odd => key.keypair().secret_key().negate(),
-        };
+        let secret = key.even_secret();
         Signature(SECP.sign_ecdsa(&Message::from_digest(digest), &secret).serialize_compact())
     }
 

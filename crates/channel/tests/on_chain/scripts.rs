@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::absolute::LockTime;
 use bitcoin::hashes::Hash;
-use bitcoin::secp256k1::{Message, Parity};
+use bitcoin::secp256k1::Message;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::taproot::LeafVersion;
 use bitcoin::{
@@ -64,10 +64,7 @@ impl Attempt {
             return key.sign(digest.unwrap().to_byte_array()).0.to_vec();
         }
         let digest = cache.p2wsh_signature_hash(0, script, self.spent.value, EcdsaSighashType::All);
-        let secret = match key.keypair().x_only_public_key().1 {
-            Parity::Even => key.keypair().secret_key(),
-            Parity::Odd => key.keypair().secret_key().negate(),
-        };
+        let secret = key.even_secret();
         let signature = SECP.sign_ecdsa(&Message::from(digest.unwrap()), &secret);
         bitcoin::ecdsa::Signature::sighash_all(signature).to_vec()
     }

@@ -1,7 +1,6 @@
 //! A published trunk lock goes back early with its receiver's signature, and with nothing less.
 
 use bitcoin::EcdsaSighashType::{self, All, NonePlusAnyoneCanPay, SinglePlusAnyoneCanPay};
-use bitcoin::secp256k1::Parity;
 use bitcoin::secp256k1::ecdsa::Signature as Ecdsa;
 use bitcoin::sighash::SighashCache;
 use bitcoin::{Script, ScriptBuf, Transaction, Witness};
@@ -150,8 +149,7 @@ fn a_waiver_beside_the_preimage_pays_nobody_but_the_offerer() {
 
 /// For the first input, which spends a lock of 90,000.
 fn sign(tx: &Transaction, code: &Script, flag: EcdsaSighashType, key: &SignKey) -> Signature {
-    let (secret, parity) = (key.keypair().secret_key(), key.keypair().x_only_public_key().1);
-    let secret = if parity == Parity::Even { secret } else { secret.negate() };
+    let secret = key.even_secret();
     let value = bitcoin::Amount::from_sat(90_160);
     let digest = SighashCache::new(tx).p2wsh_signature_hash(0, code, value, flag).unwrap();
     Signature(SECP.sign_ecdsa(&digest.into(), &secret).serialize_compact())

@@ -5,7 +5,7 @@
 //! In the rest, blocks are all but empty.
 
 use bitcoin::hashes::Hash;
-use bitcoin::secp256k1::{Message, Parity};
+use bitcoin::secp256k1::Message;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::taproot::LeafVersion;
 use bitcoin::transaction::Version;
@@ -250,10 +250,7 @@ fn own_take(world: &World, channel: &Channel, lock: OutPoint, preimage: Preimage
         let script = Script::from_bytes(&items[items.len() - 1]);
         let flag = EcdsaSighashType::SinglePlusAnyoneCanPay;
         let digest = cache.p2wsh_signature_hash(0, script, spent.value, flag).unwrap();
-        let secret = match key.keypair().x_only_public_key().1 {
-            Parity::Even => key.keypair().secret_key(),
-            Parity::Odd => key.keypair().secret_key().negate(),
-        };
+        let secret = key.even_secret();
         let digest = Message::from_digest(digest.to_byte_array());
         SECP.sign_ecdsa(&digest, &secret).serialize_der().to_vec()
     };

@@ -3,7 +3,6 @@
 use bitcoin::hashes::Hash;
 use bitcoin::opcodes::OP_TRUE;
 use bitcoin::opcodes::all::OP_DROP;
-use bitcoin::secp256k1::Parity;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::transaction::Version;
 use bitcoin::{
@@ -69,10 +68,7 @@ fn joined(tx: &Transaction, spent: &TxOut, key: &SignKey, own: Transaction) -> O
     let signed = if spent.script_pubkey.is_p2wsh() {
         let (script, all) = (witness.witness_script()?, EcdsaSighashType::All);
         let digest = digests.p2wsh_signature_hash(0, script, spent.value, all).ok()?;
-        let secret = match key.keypair().x_only_public_key().1 {
-            Parity::Even => key.keypair().secret_key(),
-            Parity::Odd => key.keypair().secret_key().negate(),
-        };
+        let secret = key.even_secret();
         ecdsa::Signature::sighash_all(SECP.sign_ecdsa(&digest.into(), &secret)).to_vec()
     } else {
         let leaf = witness.taproot_leaf_script()?.script.tapscript_leaf_hash();
