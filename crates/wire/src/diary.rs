@@ -64,7 +64,7 @@ impl DiaryPage {
 
     /// What a tower's answer about it attests.
     pub fn subject(&self) -> Subject {
-        Subject::of_body(&codec::encode(self))
+        Subject::of_body(&codec::append(self, Vec::with_capacity(self.sealed.len() + 128)))
     }
 }
 

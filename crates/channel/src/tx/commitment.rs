@@ -13,7 +13,7 @@ use super::fees::{
 };
 use super::funding::{channel_digest, funding_path};
 use super::path::{Path, input, joint_digest, output, transaction};
-use super::scripts::{Scripts, Wait, anchor, claim_wait, funding_leaf};
+use super::scripts::{Scripts, Wait, anchor, claim_wait, funding_leaf, pay_to_script};
 use super::success::PlacedLock;
 use crate::{State, Terms};
 
@@ -119,7 +119,7 @@ impl Shared {
                 | ChannelKind::HostPaidTrunk { .. }
                 | ChannelKind::UnwaivableTrunk { .. } => lock.amount + LOCK_SPEND_FEE,
             };
-            output(value, scripts.lock(terms.kind, lock).to_p2wsh())
+            output(value, pay_to_script(&scripts.lock(terms.kind, lock)))
         });
         let masked = state.number ^ number_mask(&terms.keys, terms.funding);
         let sequence = Sequence(SEQUENCE_MARK | ((masked >> 24) as u32 & LOW_24_BITS));

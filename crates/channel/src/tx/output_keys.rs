@@ -46,11 +46,13 @@ fn by_multiplying(root: TapNodeHash) -> (XOnlyPublicKey, Parity) {
 fn by_adding(tweak: TapTweakHash) -> (XOnlyPublicKey, Parity) {
     static START: LazyLock<PublicKey> = LazyLock::new(|| UNSPENDABLE.public_key(Parity::Even));
     let mut terms = Vec::with_capacity(TABLE.len() + 1);
-    terms.push(&*START);
+    terms.push(*START);
+    // Copied, so that the reads of cold memory overlap.
     for (multiples, byte) in TABLE.iter().zip(tweak.to_byte_array()) {
-        terms.extend(usize::from(byte).checked_sub(1).map(|it| &multiples[it]));
+        terms.extend(usize::from(byte).checked_sub(1).map(|it| multiples[it]));
     }
-    PublicKey::combine_keys(&terms).expect("nobody knows the point's secret").x_only_public_key()
+    let sum = PublicKey::combine_keys(&Vec::from_iter(&terms));
+    sum.expect("nobody knows the point's secret").x_only_public_key()
 }
 
 #[cfg(test)]

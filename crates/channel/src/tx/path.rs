@@ -14,7 +14,7 @@ use tallyfern_wire::channel::Sides;
 use tallyfern_wire::crypto::{Signature, VerifyKey};
 
 use super::output_keys::{UNSPENDABLE, output_key};
-use super::scripts::pay_to;
+use super::scripts::{pay_to, pay_to_script};
 use crate::memo::Memo;
 
 /// Output keys by their tree's root. A phone builds each output several times: to foresee it, to
@@ -34,7 +34,7 @@ pub(crate) struct Path {
 
 impl Path {
     pub fn p2wsh(script: ScriptBuf) -> Self {
-        Self { script_pubkey: script.to_p2wsh(), script, control: None, waiver: Vec::new() }
+        Self { script_pubkey: pay_to_script(&script), script, control: None, waiver: Vec::new() }
     }
 
     /// Costs one Taproot tweak, unless `tweaks` has it. `siblings` run from the leaf to the root.

@@ -35,6 +35,14 @@ pub(crate) fn pay_to(key: &VerifyKey) -> ScriptBuf {
     Builder::from(Vec::with_capacity(34)).push_int(1).push_slice(key.0).into_script()
 }
 
+/// The same as `to_p2wsh`, with one allocation.
+pub(crate) fn pay_to_script(script: &Script) -> ScriptBuf {
+    Builder::from(Vec::with_capacity(34))
+        .push_int(0)
+        .push_slice(script.wscript_hash())
+        .into_script()
+}
+
 /// Keyless, so that a tower can bump what a phone handed it.
 pub(crate) fn anchor() -> TxOut {
     output(0, ScriptBuf::new_p2a())

@@ -89,9 +89,9 @@ impl BudgetQuery<'_> {
             let drawn = self.channels.get(old).map_or(0, drawn_room);
             self.mail.waiting_for(phone).min(self.utxos.funds()) + drawn >= least
         };
-        self.least_for_splice(phone, 0).is_none_or(is_needed)
+        !self.is_past_loss_bound()
+            || self.least_for_splice(phone, 0).is_none_or(is_needed)
             || self.channels.open(old).is_none_or(is_outdated)
-            || !self.is_past_loss_bound()
     }
 
     /// Past the bound, a top-up for `waiting` gives so much that using it up earns the next.
