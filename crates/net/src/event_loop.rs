@@ -6,7 +6,7 @@
 
 mod beat;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
@@ -32,8 +32,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const BUSY_SHARES: (f32, f32) = (0.4, 0.3);
 /// For a logic that takes its input by beats, the stand-in lets packets gather for this long.
 const NAP: Duration = Duration::from_millis(4);
-/// It is up so long before a beat, or what has gathered would miss that beat.
-const UP_BEFORE_BEAT: Duration = Duration::from_millis(1);
 /// Each keeps memory of its own, and Tokio starts one whenever none is idle at that instant.
 const MAX_HELPER_THREADS: usize = 8;
 const TASKS_IN_A_PASS: u32 = 1024;
@@ -43,8 +41,8 @@ const PASSES: usize = 2;
 thread_local! {
     /// Set on a thread that is in `run`.
     static DOZER: RefCell<Option<Dozer>> = const { RefCell::new(None) };
-    /// Set on a stand-in that naps.
-    static NAPPER: RefCell<Option<Arc<Alarm>>> = const { RefCell::new(None) };
+    /// Set on a stand-in.
+    static NAPS: Cell<bool> = const { Cell::new(false) };
 }
 
 struct Dozer {
@@ -58,20 +56,6 @@ struct Alarm {
     has_rung: AtomicBool,
     has_dozed: AtomicBool,
     rung: Notify,
-    /// While the logic waits for one.
-    next_beat: Mutex<Option<Instant>>,
-}
-
-impl Alarm {
-    fn next_beat(&self) -> MutexGuard<'_, Option<Instant>> {
-        self.next_beat.lock().expect("no holder panics")
-    }
-
-    /// How long the stand-in may let packets gather.
-    fn nap(&self, now: Instant) -> Duration {
-        let left = |at: Instant| at.saturating_duration_since(now + UP_BEFORE_BEAT);
-        self.next_beat().map_or(NAP, left).min(NAP)
-    }
 }
 
 impl Wake for Alarm {
@@ -88,12 +72,12 @@ pub fn run<F: Future>(logic: F) -> io::Result<F::Output> {
     builder.max_blocking_threads(MAX_HELPER_THREADS);
     let runtime =
         builder.enable_all().event_interval(TASKS_IN_A_PASS).on_thread_park(doze).build()?;
-    let (has_rung, has_dozed, rung, next_beat) = Default::default();
-    let alarm = Arc::new(Alarm { thread: thread::current(), has_rung, has_dozed, rung, next_beat });
+    let (has_rung, has_dozed, rung) = Default::default();
+    let alarm = Arc::new(Alarm { thread: thread::current(), has_rung, has_dozed, rung });
     DOZER.set(Some(Dozer { alarm: alarm.clone(), next_beat: None }));
     let (work, waker) = (Work::default(), Waker::from(alarm.clone()));
     let output = thread::scope(|scope| {
-        let ((_running, ended), shared) = (mpsc::channel(), (&runtime, &work, &alarm));
+        let ((_running, ended), shared) = (mpsc::channel(), (&runtime, &work, &*alarm));
         let helper = thread::Builder::new().name("stand-in".into());
         let helper = helper.spawn_scoped(scope, move || stand_in(shared, &ended))?;
         let _in_runtime = runtime.enter();
@@ -125,8 +109,8 @@ pub fn run<F: Future>(logic: F) -> io::Result<F::Output> {
 
 /// Every task waits. Unlike the runtime's own sleep, this one does not end when a socket is ready.
 fn doze() {
-    if let Some(nap) = NAPPER.with_borrow(|it| it.as_ref().map(|it| it.nap(Instant::now()))) {
-        return thread::park_timeout(nap);
+    if NAPS.get() {
+        return thread::park_timeout(NAP);
     }
     let beat = DOZER.with_borrow(|dozer| {
         dozer.as_ref().and_then(|it| Some((it.alarm.clone(), it.next_beat.clone()?)))
@@ -147,7 +131,6 @@ fn set_next_beat(beat: Option<(Instant, Waker)>) {
     DOZER.with_borrow_mut(|dozer| {
         if let Some(dozer) = dozer {
             dozer.alarm.has_dozed.store(true, SeqCst);
-            *dozer.alarm.next_beat() = beat.as_ref().map(|(at, _)| *at);
             dozer.next_beat = beat;
         }
     });
@@ -189,10 +172,10 @@ impl Work {
 }
 
 /// The runtime's tasks are run by whichever thread has entered it first.
-fn stand_in((runtime, work, alarm): (&Runtime, &Work, &Arc<Alarm>), ended: &mpsc::Receiver<()>) {
+fn stand_in((runtime, work, alarm): (&Runtime, &Work, &Alarm), ended: &mpsc::Receiver<()>) {
     while ended.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout) {
         if work.needs_help(BUSY_SHARES.0) {
-            NAPPER.set(alarm.has_dozed.load(SeqCst).then(|| alarm.clone()));
+            NAPS.set(alarm.has_dozed.load(SeqCst));
             work.has_help.store(true, SeqCst);
             runtime.block_on(async {
                 loop {
@@ -225,24 +208,4 @@ pub async fn doze_until(at: Instant) {
         timer.as_mut().poll(context)
     })
     .await;
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_stand_ins_nap_ends_before_the_beat_that_the_logic_waits_for() {
-        let nap = |now| DOZER.with_borrow(|it| it.as_ref().unwrap().alarm.nap(now));
-        run(async {
-            let at = Instant::now() + Duration::from_secs(3600);
-            let mut doze = Box::pin(doze_until(at));
-            assert!(doze.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
-            let naps = [2 * NAP, NAP, UP_BEFORE_BEAT].map(|left| nap(at - left));
-            assert_eq!(naps, [NAP, NAP - UP_BEFORE_BEAT, Duration::ZERO]);
-            drop(doze);
-            assert_eq!(nap(at), NAP);
-        })
-        .unwrap();
-    }
 }
