@@ -10,6 +10,10 @@ use super::{Machine, raft_id};
 const OWNER_TICKS: u64 = 300;
 /// For how long a cause must hold. A link that has come back for all is seen by each within this.
 const PATIENCE_TICKS: u64 = 30;
+/// A leader whose disk alone stalls leaves once that has cost its phones as much as a move would.
+const STALLED_TICKS: u64 = 24;
+/// A disk that takes less than this has no share in another's stall.
+const PROMPT_DISK_MS: u32 = 200;
 /// The leaders of a busy machine leave it within this much more, one by one, until it has time.
 const SPREAD_TICKS: u64 = 50;
 /// They leave as many times sooner as the heir has more CPU, up to this.
@@ -170,6 +174,7 @@ impl Machine {
         let haste = (heirs_millicores / self.fitness.vitals.millicores.max(1)).clamp(1, MAX_HASTE);
         let is_whole = self.voting_others().all(|peer| self.fitness_of(peer).is_some());
         let patience = if is_whole { 1 } else { SHARED_TROUBLE_PATIENCE };
+        let stalls_alone = self.lone_stall_ticks().is_some();
         let own_turn_ticks = (PATIENCE_TICKS + self.run % SPREAD_TICKS) * patience;
         let Succession { trouble_ticks, order_ticks, rest, rests, .. } = &mut self.succession;
         let is_for_order = best.map(|(cause, _)| cause == Cause::Order);
@@ -182,6 +187,7 @@ impl Machine {
             Cause::BusyMachine => *trouble_ticks * u64::from(haste) >= own_turn_ticks,
             Cause::SlowChain if !is_whole => *trouble_ticks >= own_turn_ticks,
             Cause::OldDirectory | Cause::Damage => true,
+            Cause::SlowDisk if stalls_alone => true,
             _ => *trouble_ticks >= PATIENCE_TICKS,
         };
         if !is_due {
@@ -195,9 +201,19 @@ impl Machine {
         self.hand_over(heir, cause);
     }
 
+    /// What stalls have cost, if that is too much, and a commit now waits for this disk alone.
+    fn lone_stall_ticks(&self) -> Option<u64> {
+        let log = &self.node.raft.raft_log;
+        let is_prompt = |peer| self.fitness_of(peer).is_some_and(|it| it.disk_ms < PROMPT_DISK_MS);
+        let is_alone = log.committed > log.persisted && self.voting_others().all(is_prompt);
+        let stalled = self.syncs.stalled(self.write_ticks(), self.ticks);
+        stalled.filter(|&ticks| is_alone && ticks >= STALLED_TICKS)
+    }
+
     fn best_heir(&self) -> Option<(Cause, usize)> {
         let raft = &self.node.raft;
-        let disk_ms = in_ms(self.syncs.at_best(self.write_ticks()));
+        let lasting_ticks = || self.syncs.at_best(self.write_ticks());
+        let disk_ms = in_ms(self.lone_stall_ticks().unwrap_or_else(lasting_ticks));
         let own = Fitness { disk_ms, ..self.fitness };
         let may_leave = !own.is_resting || self.succession.rest.0 == raft.term;
         let weigh = |peer: usize| {

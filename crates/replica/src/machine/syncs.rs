@@ -5,6 +5,8 @@ use std::collections::VecDeque;
 const REMEMBERED_TICKS: u64 = 200;
 /// A leader's disk counts as slow only once it has cost this much, beside its longest stall.
 const LASTING_TICKS: u64 = 40;
+/// A write that takes this long has stalled.
+const STALL_TICKS: u64 = 10;
 
 /// When each ended, and its length. Those within one tick are left out.
 #[derive(Default)]
@@ -30,6 +32,15 @@ impl Syncs {
             rest @ LASTING_TICKS.. => (squares - longest * longest) / rest,
             _ => 0,
         }
+    }
+
+    /// What recent stalls have cost, if one is under way.
+    pub fn stalled(&self, under_way: u64, now: u64) -> Option<u64> {
+        let is_recent_stall = |&&(ended, ticks): &&(u64, u64)| {
+            ticks >= STALL_TICKS && now - ended <= REMEMBERED_TICKS
+        };
+        let earlier: u64 = self.0.iter().filter(is_recent_stall).map(|&(_, ticks)| ticks).sum();
+        (under_way >= STALL_TICKS).then_some(earlier + under_way)
     }
 
     /// Their quotient weighs each fsync by its length, as more work waits for a longer one.

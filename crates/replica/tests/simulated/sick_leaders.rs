@@ -29,6 +29,34 @@ fn a_leader_whose_disk_alone_is_slow_hands_over_once() {
     }
 }
 
+/// Tells whether the lead has moved by the time that the last stall ends. They are 0.6 s apart.
+fn moves_in_stalls(seed: u64, stalls_ms: &[u64], is_shared: bool) -> bool {
+    let (mut cluster, leader) = serving(seed);
+    let term = cluster.newest_term();
+    for &stall_ms in stalls_ms {
+        cluster.run_for(600 + 7 * seed);
+        let began_ms = cluster.now_ms;
+        while cluster.now_ms < began_ms + stall_ms {
+            let left_ms = began_ms + stall_ms - cluster.now_ms;
+            cluster.slowness_ms = [0, 1, 2].map(|it| left_ms * u64::from(is_shared || it == leader));
+            cluster.run_for(1);
+        }
+        cluster.slowness_ms = [0; 3];
+    }
+    cluster.newest_term() > term
+}
+
+#[test]
+fn a_leader_whose_disk_alone_stalls_leaves_once_that_has_cost_as_much_as_a_move() {
+    for seed in 0..10 {
+        for stalls_ms in [&[1500][..], &[900, 750]] {
+            assert!(moves_in_stalls(seed, stalls_ms, false), "{seed}: {stalls_ms:?}: it stays");
+            assert!(!moves_in_stalls(seed, stalls_ms, true), "{seed}: {stalls_ms:?} for all");
+        }
+        assert!(!moves_in_stalls(seed, &[1100, 300, 300], false), "{seed}: a single stall");
+    }
+}
+
 #[test]
 fn a_leader_far_slower_than_two_slow_followers_hands_over_as_soon() {
     for seed in 0..5 {
