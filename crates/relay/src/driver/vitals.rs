@@ -103,8 +103,9 @@ pub(super) async fn keep_reporting(
         let has_time = leading.is_some_and(|it| it.has_time && it.at.elapsed() < SILENT_FOR);
         let is_outdated = *is_outdated.borrow();
         replica.report(Vitals { chain_ms, millicores, is_starved, has_time, is_outdated });
-        // A follower that has a leader sees no commits, and takes no phones.
-        let unseen = if standing.leader.is_some() { Duration::ZERO } else { Duration::MAX };
+        // A follower sees no commits, but must have its limit by the time that it is elected.
+        let leader_delay = Duration::from_millis(standing.leader_delay_ms.into());
+        let unseen = if standing.leader.is_some() { leader_delay } else { Duration::MAX };
         let network = jams.look(chain.borrow().reads(), leading.map_or(unseen, |it| it.commit));
         let rate = switchboard.report_network(network);
         match (jams.set_limited(rate.is_some()), rate) {

@@ -95,6 +95,12 @@ impl Distance {
         *self = Self { delays: self.delays, ..Self::default() };
     }
 
+    /// The round trip, or for how long a message that comes every `usual_gap` has been overdue.
+    pub fn delay(&self, usual_gap: u64, now: u64) -> u64 {
+        let overdue = self.heard.map_or(0, |(_, arrived)| (now - arrived).saturating_sub(usual_gap));
+        overdue.max(self.round_trips[0].min(self.round_trips[1]))
+    }
+
     /// The election's clock counts one tick in this many.
     pub fn stretch(&self, now: u64) -> u64 {
         let is_recent = self.heard.is_some_and(|(_, arrived)| now - arrived < REMEMBERED_TICKS);
