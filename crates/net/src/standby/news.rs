@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::interval;
 
-use super::tokens::Line;
+use super::tokens::{CROWD, Line};
 use super::{TakeoverToken, token_in};
 use crate::Switchboard;
 use crate::datagram::{Id, Notice};
@@ -17,6 +17,9 @@ const STEP: Duration = Duration::from_millis(5);
 /// Any faster, and phones that have business would queue behind the idle at each of their flights.
 const IDLE_A_STEP: usize = 1;
 const BUSY_A_STEP: usize = 20;
+/// A crowd of idle phones is not called for so many steps. Their pings bring them evenly meanwhile,
+/// and a leader that is short of CPU has no time for more (journal 9520).
+const CROWD_WAITS_STEPS: usize = 4400;
 /// Datagrams get lost, so each goes again this many steps after its first.
 const COPIES_AFTER_STEPS: [usize; 3] = [0, 30, 90];
 /// A receipt takes the place of this copy, so that no address gets over three times its bytes.
@@ -58,6 +61,7 @@ impl News {
         is_news: F,
     ) -> impl Future<Output = ()> + use<F> {
         self.untold().phones.extend(tokens.iter().map(|&it| (token_in(it.0), it)));
+        let idle_from_step = if tokens.len() - busy < CROWD { 0 } else { CROWD_WAITS_STEPS };
         let news = self.clone();
         async move {
             let (mut line, mut steps) = (tokens.iter(), interval(STEP));
@@ -65,7 +69,8 @@ impl News {
             while line.len() > 0 || lots.len() <= last_step + COPIES_AFTER_STEPS[2] {
                 steps.tick().await;
                 let is_busy = tokens.len() - line.len() < busy;
-                let due = line.by_ref().take(if is_busy { BUSY_A_STEP } else { IDLE_A_STEP });
+                let idle = if lots.len() < idle_from_step { 0 } else { IDLE_A_STEP };
+                let due = line.by_ref().take(if is_busy { BUSY_A_STEP } else { idle });
                 news.summon(due.map(|&(id, _)| token_in(id)));
                 let lot = std::mem::take(&mut news.untold().summoned);
                 last_step = if lot.is_empty() { last_step } else { lots.len() };

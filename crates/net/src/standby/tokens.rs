@@ -25,7 +25,7 @@ const SITE_BITS: u32 = 48;
 const TURN_TOKENS: usize = 1024;
 
 /// So many phones could swamp a network, if all of them dialled by TCP.
-const CROWD: usize = 256;
+pub const CROWD: usize = 256;
 
 /// A connection says that it is busy every 2 s at most, and an election has passed since.
 const BUSY_FOR: Duration = Duration::from_secs(3);

@@ -187,6 +187,27 @@ async fn an_idle_phone_that_is_summoned_passes_the_line() {
 }
 
 #[tokio::test]
+async fn of_a_crowd_of_idle_phones_only_those_that_are_summoned_are_called() {
+    let successor = Node::relay(&free_address(), Limits::phones()).await;
+    successor.board.set_accepting(false);
+    let phones = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let mut heard = [0; 12];
+    phones.send_to(&datagram(BUSY, &[0xff; 8]), &successor.address).await.unwrap();
+    for number in 0..300u64 {
+        phones.send_to(&datagram(ENLIST, &number.to_le_bytes()), &successor.address).await.unwrap();
+        eventually(phones.recv(&mut heard)).await.unwrap();
+    }
+    successor.board.set_accepting(true);
+    let mut next_told = async || {
+        eventually(phones.recv(&mut heard)).await.unwrap();
+        u64::from_le_bytes(heard[4..].try_into().unwrap())
+    };
+    assert_eq!([next_told().await, next_told().await, next_told().await], [u64::MAX; 3]);
+    successor.board.summon([[7, 0, 0, 0, 0, 0, 0]]);
+    assert_eq!(next_told().await, 7);
+}
+
+#[tokio::test]
 async fn an_enlisting_draws_at_most_three_times_its_bytes() {
     let server = Node::relay(&free_address(), Limits::phones()).await;
     server.board.set_accepting(false);
