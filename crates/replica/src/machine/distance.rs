@@ -97,7 +97,8 @@ impl Distance {
 
     /// The round trip, or for how long a message that comes every `usual_gap` has been overdue.
     pub fn delay(&self, usual_gap: u64, now: u64) -> u64 {
-        let overdue = self.heard.map_or(0, |(_, arrived)| (now - arrived).saturating_sub(usual_gap));
+        let overdue =
+            self.heard.map_or(0, |(_, arrived)| (now - arrived).saturating_sub(usual_gap));
         overdue.max(self.round_trips[0].min(self.round_trips[1]))
     }
 

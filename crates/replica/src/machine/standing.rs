@@ -73,8 +73,9 @@ impl Machine {
             in_step: if leads { 1 + self.others().filter(is_in_step).count() } else { 0 },
             leader,
             leader_has_time: leaders_fitness.is_some_and(|it| it.vitals.has_time),
-            leader_delay_ms: leader
-                .map_or(0, |it| in_ms(self.peers[it].distance.delay(HEARTBEAT_TICKS as u64, self.ticks))),
+            leader_delay_ms: leader.map_or(0, |it| {
+                in_ms(self.peers[it].distance.delay(HEARTBEAT_TICKS as u64, self.ticks))
+            }),
             heir: raft.lead_transferee.map(|id| id as usize - 1),
             inherited: self.inherited().filter(|_| leads),
             mates_days: [0, 1].map(|mate| self.peers.iter().filter_map(|it| it.day).nth(mate)),

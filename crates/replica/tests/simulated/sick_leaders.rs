@@ -38,7 +38,8 @@ fn moves_in_stalls(seed: u64, stalls_ms: &[u64], is_shared: bool) -> bool {
         let began_ms = cluster.now_ms;
         while cluster.now_ms < began_ms + stall_ms {
             let left_ms = began_ms + stall_ms - cluster.now_ms;
-            cluster.slowness_ms = [0, 1, 2].map(|it| left_ms * u64::from(is_shared || it == leader));
+            cluster.slowness_ms =
+                [0, 1, 2].map(|it| left_ms * u64::from(is_shared || it == leader));
             cluster.run_for(1);
         }
         cluster.slowness_ms = [0; 3];

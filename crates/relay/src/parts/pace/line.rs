@@ -17,6 +17,8 @@ pub(crate) const IDLE: Height = Height::MAX;
 /// An overdue hello gets only one start in so many. In a long overload all are overdue, and greetings
 /// would leave no time for claims.
 const STARTS_PER_OVERDUE_HELLO: u64 = 4;
+/// So does a hello with no business, while business waits. A new leader has thousands of them.
+const STARTS_PER_IDLE_HELLO: u64 = 4;
 
 /// A time, and a number that tells those of one time apart.
 pub(super) type Arrival = (u64, u64);
@@ -30,17 +32,22 @@ pub(super) fn place(deadline: Height, (ms, number): Arrival, connection: Connect
 #[derive(Default)]
 pub(super) struct Line {
     places: BTreeSet<Place>,
+    /// Those of the hellos with no business, which are not among `places`.
+    idle: BTreeSet<Place>,
     /// The places of the sessions that wait to claim.
     claims: BTreeMap<Arrival, Place>,
     /// Those of the hellos of phones with letters, whose waits add up over a phone's dials.
     hellos: BTreeMap<Arrival, Place>,
     starts_since_overdue_hello: u64,
+    starts_since_idle_hello: u64,
     arrivals: u64,
 }
 
 impl Line {
     pub fn first(&self) -> Option<Place> {
-        self.places.first().copied()
+        let business = self.places.first();
+        let has_turn = business.is_none() || self.starts_since_idle_hello >= STARTS_PER_IDLE_HELLO;
+        business.into_iter().chain(self.idle.first().filter(|_| has_turn)).min().copied()
     }
 
     pub fn next_arrival(&mut self, now_ms: u64) -> Arrival {
@@ -49,7 +56,7 @@ impl Line {
     }
 
     pub fn add_hello(&mut self, place @ (_, arrival, _): Place, deadline: Height) {
-        self.places.insert(place);
+        if deadline == IDLE { &mut self.idle } else { &mut self.places }.insert(place);
         self.hellos.extend((deadline <= FAR).then_some((arrival, place)));
     }
 
@@ -60,6 +67,7 @@ impl Line {
 
     pub fn leave(&mut self, place @ (_, arrival, _): Place) {
         self.places.remove(&place);
+        self.idle.remove(&place);
         self.claims.remove(&arrival);
         self.hellos.remove(&arrival);
     }
@@ -72,6 +80,7 @@ impl Line {
 
     pub fn count_start(&mut self) {
         self.starts_since_overdue_hello += 1;
+        self.starts_since_idle_hello += 1;
     }
 
     pub fn take_next(&mut self, now_ms: u64) -> Option<Place> {
@@ -83,6 +92,9 @@ impl Line {
             }
             (first, None) => overdue(&self.claims, now_ms).unwrap_or(first),
         };
+        if self.idle.contains(&next) {
+            self.starts_since_idle_hello = 0;
+        }
         self.leave(next);
         Some(next)
     }
@@ -122,6 +134,24 @@ mod tests {
             Some(deadline)
         });
         assert_eq!(called.skip(4).take(40).filter(|&deadline| deadline == FAR).count(), 10);
+    }
+
+    #[test]
+    fn idle_hellos_that_have_waited_long_get_a_share_of_the_starts_and_no_more() {
+        let (mut line, now_ms) = (Line::default(), 2 * IDLE_BEHIND_MS);
+        for (number, (deadline, at_ms)) in
+            (0..).zip([[(IDLE, 0); 100], [(FAR, now_ms); 100]].concat())
+        {
+            let hello = place(deadline, line.next_arrival(at_ms), ConnectionId(number));
+            line.add_hello(hello, deadline);
+        }
+        let called = Vec::from_iter(std::iter::from_fn(|| {
+            let (.., connection) = line.take_next(now_ms)?;
+            line.count_start();
+            Some(connection.0)
+        }));
+        assert_eq!(called[4..44].iter().filter(|&&number| number < 100).count(), 10);
+        assert_eq!(called.len(), 200);
     }
 
     #[test]
