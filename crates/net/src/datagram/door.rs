@@ -61,6 +61,10 @@ impl Switchboard {
         self.post().door.report(network, Instant::now())
     }
 
+    pub fn lift_limit(&self) {
+        *self.post().door.limit() = None;
+    }
+
     /// Whether it takes almost no new phones just now. Its owner should then start little work too.
     pub fn is_holding_back(&self) -> bool {
         self.post().door.limit().as_ref().is_some_and(|it| !it.is_clear)

@@ -43,4 +43,6 @@ async fn a_followers_limit_grows_with_the_crowd_that_calls_its_group() {
         }
     })
     .await;
+    follower.board.lift_limit();
+    assert_eq!(follower.board.report_network(Network::Clear), None);
 }

@@ -59,6 +59,10 @@ impl Jams {
         }
     }
 
+    pub fn is_limited(&self) -> bool {
+        self.is_limited
+    }
+
     /// Tells whether phones were let in slowly until now.
     pub fn set_limited(&mut self, is_limited: bool) -> bool {
         std::mem::replace(&mut self.is_limited, is_limited)

@@ -100,14 +100,21 @@ pub(super) async fn keep_reporting(
         let least_ms = if lacks_blocks { Vitals::NO_ANSWER_MS / 2 } else { 0 };
         let most_ms = pages.most_chain_ms(leading.map_or(0, |it| it.page_bytes));
         let chain_ms = chain.borrow().ms().clamp(least_ms, most_ms);
-        let has_time = leading.is_some_and(|it| it.has_time && it.at.elapsed() < SILENT_FOR);
+        let has_time = !jams.is_limited()
+            && leading.is_some_and(|it| it.has_time && it.at.elapsed() < SILENT_FOR);
         let is_outdated = *is_outdated.borrow();
         replica.report(Vitals { chain_ms, millicores, is_starved, has_time, is_outdated });
         // A follower sees no commits, but must have its limit by the time that it is elected.
         let leader_delay = Duration::from_millis(standing.leader_delay_ms.into());
         let unseen = if standing.leader.is_some() { leader_delay } else { Duration::MAX };
         let network = jams.look(chain.borrow().reads(), leading.map_or(unseen, |it| it.commit));
-        let rate = switchboard.report_network(network);
+        // A leader that has time has no limit, so the trouble is this follower's own.
+        let rate = if leading.is_none() && standing.leader_has_time {
+            switchboard.lift_limit();
+            None
+        } else {
+            switchboard.report_network(network)
+        };
         match (jams.set_limited(rate.is_some()), rate) {
             (false, Some(_)) => {
                 tracing::warn!("the network is jammed, so phones are let in slowly")

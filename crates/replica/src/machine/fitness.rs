@@ -28,7 +28,7 @@ pub struct Vitals {
     pub millicores: u32,
     /// It spends much of its time waiting for a core.
     pub is_starved: bool,
-    /// It serves as the leader, and keeps up with its work.
+    /// It serves as the leader, keeps up with its work, and lets every caller in.
     pub has_time: bool,
     /// It cannot run on the directory that an earlier leader has committed.
     pub is_outdated: bool,
