@@ -152,6 +152,8 @@ pub(crate) const SILENT_MS: u64 = 20_000;
 pub(crate) const EDITION_MS: u64 = 1000;
 /// How long a start waits for the rest once a witness has answered. A peer dials again within 300 ms.
 pub(crate) const STRAGGLER_MS: u64 = 1000;
+/// For this long a start keeps the hellos that come meanwhile.
+pub(crate) const EARLY_HELLOS_MS: u64 = 2 * STRAGGLER_MS;
 
 // Fundings and room.
 

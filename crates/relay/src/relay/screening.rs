@@ -4,7 +4,7 @@ use tallyfern_channel::Violation;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::{ConnectionId, RelayId};
 
-use super::Relay;
+use super::{Relay, speaker};
 use crate::io::{Input, Node};
 use crate::parts::Parts;
 
@@ -68,6 +68,9 @@ impl Relay {
         }
         self.parts.rollback.on_tip(self.parts.chain.height());
         self.serve_if_due();
+        for hello in self.parts.rollback.take_due_hellos(&mut self.parts.effects) {
+            speaker::hear(hello.connection(), || self.handle(self.parts.context.now_ms, hello));
+        }
         self.parts.check_witnesses().hand_out_edition();
     }
 

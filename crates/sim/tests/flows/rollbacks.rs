@@ -1,5 +1,8 @@
 //! R24: all the disks of a relay go back in time.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use bitcoin::OutPoint;
@@ -332,6 +335,36 @@ fn a_relay_serves_at_once_only_if_the_directory_lists_no_witness() {
     };
     assert!(serves(false, RelayStatus::Retired) && serves(false, RelayStatus::Abandoned));
     assert!(!serves(true, RelayStatus::Retired) && !serves(false, RelayStatus::Draining));
+}
+
+#[test]
+fn a_hello_that_comes_during_a_start_is_answered_at_its_end_or_soon_refused() {
+    for is_witnessed in [true, false] {
+        let mut world = World::new(Shape::default());
+        hold(&mut world, 1, 0, SHORT);
+        world.run_until_quiet();
+        world.kill(Party::Tower(0), Death::Crash);
+        if !is_witnessed {
+            towers(&world).skip(1).for_each(|tower| world.kill(tower, Death::Crash));
+        }
+        world.kill_relay(0);
+        world.start_relay(0);
+        let accepts = |it: &World| it.leader(0).is_some_and(|leader| it.env.is_accepting(leader));
+        assert!(world.run_until(START_MS, accepts));
+        let dials = Rc::<RefCell<BTreeSet<_>>>::default();
+        let seen = dials.clone();
+        world.tap(move |frame, _| {
+            let is_dial = frame.is_hello && frame.from == Party::Phone(0) && frame.to.relay().is_some();
+            seen.borrow_mut().extend(is_dial.then_some(frame.connection));
+            Action::Pass
+        });
+        world.wake(0);
+        world.run_for(1500);
+        assert_eq!(dials.borrow().len(), 1, "it has had to dial again");
+        world.run_for(START_MS);
+        assert_eq!(shown!(world, 0, Received), usize::from(is_witnessed));
+        assert_eq!(dials.borrow().len() == 1, is_witnessed);
+    }
 }
 
 #[test]

@@ -8,8 +8,8 @@ use crate::borrows::RefusePhoneHandler;
 
 impl RefusePhoneHandler<'_> {
     /// Tells whether the phone has been seen to.
-    pub fn turn_away(&mut self, connection: ConnectionId, phone: PhoneId, hello: &[u8]) -> bool {
-        let Some(hello) = codec::decode_padded::<Hello>(hello).ok() else { return false };
+    pub fn turn_away(&mut self, connection: ConnectionId, phone: PhoneId, bytes: &[u8]) -> bool {
+        let Some(hello) = codec::decode_padded::<Hello>(bytes).ok() else { return false };
         let own = hello.channel.filter(|(tag, _)| self.channels.phone_of(tag) == Some(phone));
         let is_ahead = own.is_some_and(|(tag, state)| {
             self.channels.get(&tag).is_some_and(|it| state > it.channel.publishable().state.number)
@@ -28,7 +28,9 @@ impl RefusePhoneHandler<'_> {
             // A greeting could tell it a false outcome. If it lies, it keeps out only itself.
             vec![ToPhone::Behind]
         } else if !self.rollback.is_serving() {
-            self.effects.close_at_once(connection);
+            if !self.rollback.early_hellos_mut().keep(connection, phone, bytes, self.context.now_ms) {
+                self.effects.close_at_once(connection);
+            }
             return true;
         } else {
             return false;

@@ -4,6 +4,7 @@
 //! started afresh, and takes proof from anybody at any time. Only its own secrets and signatures
 //! are proof, so nobody can halt a sound relay.
 
+mod early_hellos;
 mod emptied;
 mod outcomes;
 mod witnesses;
@@ -16,9 +17,12 @@ use tallyfern_replica::StateView;
 use tallyfern_wire::phone::Outcome;
 use tallyfern_wire::{ConnectionId, GroupId, Height, PaymentHash, PhoneId, RelayId};
 
+use self::early_hellos::EarlyHellos;
 use self::outcomes::Reading;
 use self::witnesses::Witnesses;
 pub(crate) use self::witnesses::{WITNESSED_TABLES, sealed_edition};
+use crate::effects::Effects;
+use crate::io::Input;
 use crate::store::{LoadError, Prefix, Table, read_all, stored};
 
 pub(crate) struct Rollback {
@@ -28,6 +32,7 @@ pub(crate) struct Rollback {
     witnesses: Witnesses,
     /// Phones that are connected, and were given no session.
     callers: BTreeMap<ConnectionId, PhoneId>,
+    early_hellos: EarlyHellos,
     /// By funding output: the channels that the lost records had opened.
     strays: Table<OutPoint, Stray>,
     /// What peers have reported of the payments to their phones. A refund stands only from its height.
@@ -66,6 +71,7 @@ impl Rollback {
             term: state.term()?,
             witnesses: Witnesses::load(state)?,
             callers: BTreeMap::new(),
+            early_hellos: EarlyHellos::default(),
             strays: Table::load(state, Prefix::Strays)?,
             outcomes: Table::load(state, Prefix::ReportedOutcomes)?,
             unclaimed: Table::load(state, Prefix::UnclaimedLetters)?,
@@ -173,7 +179,18 @@ impl Rollback {
         self.callers.remove(&connection)
     }
 
+    pub fn early_hellos_mut(&mut self) -> &mut EarlyHellos {
+        &mut self.early_hellos
+    }
+
+    /// Those that can be answered now, or have waited long enough.
+    pub fn take_due_hellos(&mut self, effects: &mut Effects) -> Vec<Input> {
+        let due = self.early_hellos.take_due(self.witnesses.are_awaited(), effects).into_iter();
+        due.map(|(connection, (peer, hello))| Input::Accepted { connection, peer, hello }).collect()
+    }
+
     pub fn on_closed(&mut self, connection: ConnectionId) {
+        self.early_hellos.forget(connection);
         self.take_caller(connection);
         self.take_greeting(connection);
     }
