@@ -93,13 +93,20 @@ impl Hosts {
         let places = if self.sites.is_empty() { "hosts" } else { "sites" };
         let (mut dealt, mut loads) = (BTreeMap::new(), BTreeMap::<&str, usize>::new());
         let (mut relays, mut groups) = (Vec::new(), Vec::<Vec<String>>::new());
+        // Leaders come first, as their heirs must make up for hosts that have one more.
+        for _ in shape.relay_ids() {
+            let lineup = Lineup { hosts: self, relays: &relays };
+            let host = lineup.choose(&[], |_| 0).context("no host is named")?;
+            *loads.entry(host).or_default() += 1;
+            relays.push(vec![host.clone()]);
+        }
         for (place, family) in families.iter().enumerate() {
             let is_relay = matches!(family[..], [Node::Replica(..), ..]);
             // A phone's second group is the next one, and the last group's is the first.
             let first = groups.first().filter(|_| place + 1 == families.len());
             let partners = Vec::from_iter(groups.last().into_iter().chain(first).cloned());
-            let mut hosts = Vec::new();
-            for _ in family {
+            let mut hosts = relays.get(place).cloned().unwrap_or_default();
+            for _ in hosts.len()..family.len() {
                 let load = |name: &str| loads.get(name).copied().unwrap_or(0);
                 let host = match is_relay {
                     true => Lineup { hosts: self, relays: &relays }.choose(&hosts, load),
@@ -115,7 +122,10 @@ impl Hosts {
                 hosts.push(host.clone());
             }
             dealt.extend(family.iter().copied().zip(hosts.clone()));
-            if is_relay { &mut relays } else { &mut groups }.push(hosts);
+            match is_relay {
+                true => relays[place] = hosts,
+                false => groups.push(hosts),
+            }
         }
         // The first hosts that fail apart, so the operator chooses them by their order.
         let mut hosts = vec![self.chain.as_ref().unwrap_or(&self.names[0]).clone()];
@@ -211,7 +221,7 @@ mod tests {
             assert_even(&|_| false, 0);
             for lost in &hosts.names {
                 assert_even(&|host| host == lost, 1);
-                assert_even(&|host| hosts.fail_together(host, lost), 1);
+                assert_even(&|host| hosts.fail_together(host, lost), 0);
                 assert!(dealt.values().filter(|it| *it == lost).count() <= dealt.len() / count + 2);
             }
         }

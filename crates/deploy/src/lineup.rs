@@ -5,7 +5,7 @@
 
 use crate::Hosts;
 
-/// The hosts of the relays so far, each by its replicas' indexes.
+/// The hosts of the relays so far, each by its replicas' indexes. Some may have only the first.
 pub(crate) struct Lineup<'a, 'b> {
     pub hosts: &'a Hosts,
     pub relays: &'b [Vec<String>],
@@ -22,10 +22,14 @@ impl<'a> Lineup<'a, '_> {
                     count(&|it| it[0] == host),
                     count(&|it| self.hosts.fail_together(&it[0], host)),
                 ],
-                [leader] => [
-                    count(&|it| it[1] == host && it[0] == *leader),
-                    count(&|it| it[1] == host && self.hosts.fail_together(&it[0], leader)),
-                ],
+                [leader] => {
+                    let inherits = |it: &[String]| it.get(1).is_some_and(|heir| heir == host);
+                    let is_lost = |it: &[String]| self.hosts.fail_together(&it[0], leader);
+                    [
+                        count(&|it| it[0] == host || inherits(it) && is_lost(it)),
+                        count(&|it| inherits(it) && it[0] == *leader),
+                    ]
+                }
                 _ => [0; 2],
             };
             (crowding, load(host))
