@@ -17,9 +17,9 @@ const STEP: Duration = Duration::from_millis(5);
 /// Any faster, and phones that have business would queue behind the idle at each of their flights.
 const IDLE_A_STEP: usize = 1;
 const BUSY_A_STEP: usize = 20;
-/// A crowd of idle phones is not called for so many steps. Their pings bring them evenly meanwhile,
-/// and a leader that is short of CPU has no time for more (journal 9520).
-const CROWD_WAITS_STEPS: usize = 4400;
+/// A crowd of idle phones is called only by summons, for so many steps. Their pings have brought them
+/// by then, as evenly as can be (journal 9520).
+const CROWD_STEPS: usize = 6000;
 /// Datagrams get lost, so each goes again this many steps after its first.
 const COPIES_AFTER_STEPS: [usize; 3] = [0, 30, 90];
 /// A receipt takes the place of this copy, so that no address gets over three times its bytes.
@@ -61,16 +61,17 @@ impl News {
         is_news: F,
     ) -> impl Future<Output = ()> + use<F> {
         self.untold().phones.extend(tokens.iter().map(|&it| (token_in(it.0), it)));
-        let idle_from_step = if tokens.len() - busy < CROWD { 0 } else { CROWD_WAITS_STEPS };
+        let is_crowd = tokens.len() - busy >= CROWD;
+        let (called, least_steps) = if is_crowd { (busy, CROWD_STEPS) } else { (tokens.len(), 0) };
         let news = self.clone();
         async move {
-            let (mut line, mut steps) = (tokens.iter(), interval(STEP));
+            let (mut line, mut steps) = (tokens[..called].iter(), interval(STEP));
             let (mut lots, mut last_step) = (Vec::<Vec<_>>::new(), 0);
-            while line.len() > 0 || lots.len() <= last_step + COPIES_AFTER_STEPS[2] {
+            while line.len() > 0 || lots.len() <= least_steps.max(last_step + COPIES_AFTER_STEPS[2])
+            {
                 steps.tick().await;
-                let is_busy = tokens.len() - line.len() < busy;
-                let idle = if lots.len() < idle_from_step { 0 } else { IDLE_A_STEP };
-                let due = line.by_ref().take(if is_busy { BUSY_A_STEP } else { idle });
+                let is_busy = called - line.len() < busy;
+                let due = line.by_ref().take(if is_busy { BUSY_A_STEP } else { IDLE_A_STEP });
                 news.summon(due.map(|&(id, _)| token_in(id)));
                 let lot = std::mem::take(&mut news.untold().summoned);
                 last_step = if lot.is_empty() { last_step } else { lots.len() };
@@ -83,7 +84,9 @@ impl News {
                     }
                 }
             }
-            news.untold().phones.shrink_to_fit();
+            let phones = &mut news.untold().phones;
+            tokens.iter().for_each(|&(id, _)| _ = phones.remove(&token_in(id)));
+            phones.shrink_to_fit();
         }
     }
 }

@@ -15,6 +15,7 @@ const RENEW: u8 = 8;
 const RECEIPT: u8 = 9;
 const TAKEN_OVER: u8 = 10;
 const BUSY: u8 = 16;
+const SERVER: u8 = 24;
 const A_WHILE: Duration = Duration::from_millis(50);
 
 fn datagram(kind: u8, token: &[u8]) -> Vec<u8> {
@@ -192,10 +193,13 @@ async fn of_a_crowd_of_idle_phones_only_those_that_are_summoned_are_called() {
     successor.board.set_accepting(false);
     let phones = UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let mut heard = [0; 12];
-    phones.send_to(&datagram(BUSY, &[0xff; 8]), &successor.address).await.unwrap();
+    phones.send_to(&datagram(SERVER, &[0xff; 8]), &successor.address).await.unwrap();
     for number in 0..300u64 {
-        phones.send_to(&datagram(ENLIST, &number.to_le_bytes()), &successor.address).await.unwrap();
-        eventually(phones.recv(&mut heard)).await.unwrap();
+        let kind = if number % 100 == 99 { ENLIST } else { RENEW };
+        phones.send_to(&datagram(kind, &number.to_le_bytes()), &successor.address).await.unwrap();
+        if kind == ENLIST {
+            eventually(phones.recv(&mut heard)).await.unwrap();
+        }
     }
     successor.board.set_accepting(true);
     let mut next_told = async || {
