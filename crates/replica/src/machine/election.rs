@@ -34,7 +34,7 @@ impl Machine {
         if !is_syncing && counts {
             self.watch.tick();
         }
-        let is_its_turn = self.leave_lost_leader();
+        let (is_its_turn, waits) = (self.leave_lost_leader(), self.waits_for_partner());
         let raft = &mut self.node.raft;
         if raft.leader_id != raft::INVALID_ID {
             self.patience = 1;
@@ -50,7 +50,8 @@ impl Machine {
                     raft.ping();
                 }
                 // Its heartbeats keep their pace.
-                raft.election_elapsed = raft.election_elapsed.saturating_sub(usize::from(!counts));
+                raft.election_elapsed =
+                    raft.election_elapsed.saturating_sub(usize::from(!counts || waits));
                 self.tick_leader();
             }
             // Time spent on its own disk is not the silence of others.

@@ -1,7 +1,7 @@
 //! How soon a silent leader is replaced, and that one which is only late is not.
 
 use crate::cluster::{CALM, Cluster};
-use crate::serving;
+use crate::{commits_within, serving};
 
 fn stall(cluster: &mut Cluster, index: usize, duration_ms: u64) {
     cluster.processes[index].as_mut().unwrap().paused_until_ms = cluster.now_ms + duration_ms;
@@ -98,5 +98,28 @@ fn a_false_election_is_not_repeated() {
         stall(&mut cluster, leader, 420);
         cluster.run_for(1000);
         assert_eq!(cluster.newest_term(), term, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_leader_sits_out_its_partners_silence_only_if_the_third_is_gone_and_not_for_ever() {
+    // The third is marked as away after 10 s.
+    for (seed, gone_ms) in (0..12).zip([0, 2000, 15_000].into_iter().cycle()) {
+        let (mut cluster, leader) = serving(seed);
+        cluster.conditions.load = 0.005;
+        let (term, [third, partner]) = (cluster.newest_term(), [1, 2].map(|it| (leader + it) % 3));
+        cluster.isolate(third);
+        cluster.run_for(gone_ms);
+        cluster.isolate(partner);
+        let stands_down = |it: &Cluster| !it.believes_it_leads(leader);
+        if gone_ms == 0 {
+            assert!(cluster.reaches(1500, stands_down), "seed {seed}");
+            continue;
+        }
+        assert!(!cluster.reaches(9000, stands_down), "seed {seed}");
+        (cluster.cut[leader][partner], cluster.cut[partner][leader]) = (false, false);
+        assert!(commits_within(&mut cluster, 1000) && cluster.newest_term() == term, "seed {seed}");
+        cluster.isolate(partner);
+        assert!(cluster.reaches(12_000, stands_down), "seed {seed}");
     }
 }
