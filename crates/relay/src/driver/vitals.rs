@@ -103,7 +103,17 @@ pub(super) async fn keep_reporting(
         let has_time = !jams.is_limited()
             && leading.is_some_and(|it| it.has_time && it.at.elapsed() < SILENT_FOR);
         let is_outdated = *is_outdated.borrow();
-        replica.report(Vitals { chain_ms, millicores, is_starved, has_time, is_outdated });
+        let is_jammed = jams.is_limited() || Instant::now() < congested_until;
+        // So that no leader comes here for the sake of its cores.
+        let millicores = if is_jammed && leading.is_none() { 0 } else { millicores };
+        replica.report(Vitals {
+            chain_ms,
+            millicores,
+            is_starved,
+            has_time,
+            is_outdated,
+            is_jammed,
+        });
         // A follower sees no commits, but must have its limit by the time that it is elected.
         let leader_delay = Duration::from_millis(standing.leader_delay_ms.into());
         let unseen = if standing.leader.is_some() { leader_delay } else { Duration::MAX };

@@ -18,6 +18,8 @@ const ALIKE_MS: u32 = 100;
 /// A leader that the chain does not answer gives way to one that it answers within this.
 const USABLE_CHAIN_MS: u32 = 1400;
 const LEAST_GAIN_MILLICORES: u32 = 200;
+/// A leader goes back to a replica that has this much, though its own machine has more.
+const ENOUGH_MILLICORES: u32 = 2000;
 
 /// What an owner measures, in either role. See [`Machine::report`](crate::Machine::report).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +34,9 @@ pub struct Vitals {
     pub has_time: bool,
     /// It cannot run on the directory that an earlier leader has committed.
     pub is_outdated: bool,
+    /// Its machine's packets queue or get lost. The others are not told.
+    #[serde(skip)]
+    pub is_jammed: bool,
 }
 
 impl Vitals {
@@ -130,7 +135,7 @@ impl Fitness {
         let is_as_quick = their_ms <= own_ms.saturating_add(ALIKE_MS);
         let has_more_cores = theirs.millicores
             >= own.millicores.saturating_mul(2).saturating_add(LEAST_GAIN_MILLICORES);
-        let has_as_many_cores = theirs.millicores >= own.millicores / 8 * 7;
+        let has_enough_cores = theirs.millicores >= ENOUGH_MILLICORES.min(own.millicores / 8 * 7);
         // A move makes every phone dial again, which is worse than any wait that is kept up with.
         let falls_behind = own.is_starved && !own.has_time;
         let is_calm = own.has_time && !own.is_starved && !heir.is_resting;
@@ -145,7 +150,7 @@ impl Fitness {
                 Cause::BusyMachine,
                 (is_as_quick || their_ms < SLOW_MS) && falls_behind && has_more_cores,
             ),
-            (Cause::Order, is_as_quick && is_earlier && is_calm && has_as_many_cores),
+            (Cause::Order, is_as_quick && is_earlier && is_calm && has_enough_cores),
         ];
         let can_serve =
             heir.is_sound && !theirs.is_outdated && (!theirs.lacks_chain() || !self.is_sound);

@@ -22,6 +22,12 @@ const MAX_HASTE: u32 = 8;
 const ORDER_TICKS: u64 = 1200;
 /// Its leaders return within this much more, so that their phones do not all dial together.
 const ORDER_SPREAD_TICKS: u64 = 1200;
+/// The same two for a replica that has been there all along. Until leaders are back, the loss of a
+/// site can leave one machine with far more than its share.
+const HOMING_TICKS: (u64, u64) = (200, 400);
+/// In a jam every machine seems busy or far, and a move would add all its phones' dials. A leader
+/// then bears those two for this long, or up to twice that.
+const JAM_TICKS: u64 = 1200;
 /// While a replica is missing, the machines that are left have its work too, and all are busy. A
 /// leader then bears a lack of CPU or a slow chain this many times as long.
 const SHARED_TROUBLE_PATIENCE: u64 = 8;
@@ -174,6 +180,11 @@ impl Machine {
         let haste = (heirs_millicores / self.fitness.vitals.millicores.max(1)).clamp(1, MAX_HASTE);
         let is_whole = self.voting_others().all(|peer| self.fitness_of(peer).is_some());
         let patience = if is_whole { 1 } else { SHARED_TROUBLE_PATIENCE };
+        let is_steady = |&(_, heir): &(Cause, usize)| {
+            is_whole && now - self.peers[heir].unlinked_tick >= ORDER_TICKS + ORDER_SPREAD_TICKS
+        };
+        let (order_patience, order_spread) =
+            best.filter(is_steady).map_or((ORDER_TICKS, ORDER_SPREAD_TICKS), |_| HOMING_TICKS);
         let stalls_alone = self.lone_stall_ticks().is_some();
         let own_turn_ticks = (PATIENCE_TICKS + self.run % SPREAD_TICKS) * patience;
         let Succession { trouble_ticks, order_ticks, rest, rests, .. } = &mut self.succession;
@@ -183,7 +194,10 @@ impl Machine {
         }
         let Some((cause, heir)) = best else { return };
         let is_due = match cause {
-            Cause::Order => *order_ticks >= ORDER_TICKS + self.run % ORDER_SPREAD_TICKS,
+            Cause::Order => *order_ticks >= order_patience + self.run % order_spread,
+            Cause::BusyMachine | Cause::Distance if self.fitness.vitals.is_jammed => {
+                *trouble_ticks >= JAM_TICKS + self.run % JAM_TICKS
+            }
             Cause::BusyMachine => *trouble_ticks * u64::from(haste) >= own_turn_ticks,
             Cause::SlowChain if !is_whole => *trouble_ticks >= own_turn_ticks,
             Cause::OldDirectory | Cause::Damage => true,

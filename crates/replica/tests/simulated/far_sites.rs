@@ -18,6 +18,8 @@ fn assert_far_leader_leaves_for_good<const N: usize>() {
     assert!(!cluster.reaches(180_000, |it| it.believes_it_leads(0)), "it returns");
 
     let term = cluster.newest_term();
+    // With no time to spare, the lead does not return for the order's sake.
+    cluster.processes.iter_mut().flatten().for_each(|it| it.machine.report(Vitals::default()));
     cluster.distance_ms = [200; N];
     cluster.run_for(30_000);
     assert_eq!(cluster.newest_term(), term, "a distance that all share has moved the lead");

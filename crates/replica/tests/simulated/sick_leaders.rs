@@ -116,6 +116,7 @@ const SOUND: Vitals = Vitals {
     is_starved: false,
     has_time: false,
     is_outdated: false,
+    is_jammed: false,
 };
 const NO_CHAIN: Vitals = Vitals { chain_ms: Vitals::NO_ANSWER_MS, ..SOUND };
 const CALM: Vitals = Vitals { has_time: true, ..SOUND };
@@ -214,15 +215,41 @@ fn the_lead_returns_to_the_lowest_index_once_that_is_steady_and_the_leader_has_t
     cluster.run_for(3000);
     cluster.start(0);
     let term = cluster.newest_term();
+    report(&mut cluster, 0, [CALM; 3]);
+    cluster.run_for(55_000);
     for vitals in [[SOUND; 3], [Vitals { millicores: 500, ..CALM }, CALM, CALM]] {
         report(&mut cluster, 0, vitals);
         cluster.run_for(70_000);
     }
     report(&mut cluster, 0, [CALM; 3]);
-    cluster.run_for(55_000);
+    cluster.run_for(9000);
     assert_eq!(cluster.newest_term(), term);
-    cluster.run_for(80_000);
+    cluster.run_for(22_000);
     assert_eq!((cluster.leader(), cluster.newest_term()), (Some(0), term + 1));
+}
+
+#[test]
+fn a_leader_that_has_left_a_busy_machine_is_back_soon_after_its_rest() {
+    for seed in 0..5 {
+        let (mut cluster, first, term) = lightly_loaded(seed);
+        cluster.run_for(120_000);
+        report(&mut cluster, first, [starved(200), SOUND, SOUND]);
+        assert!(first == 0 && cluster.reaches(5000, |it| it.newest_term() > term));
+        report(&mut cluster, first, [Vitals { millicores: 2500, ..CALM }, CALM, CALM]);
+        assert!(!cluster.reaches(35_000, |it| it.newest_term() > term + 1), "{seed}: no rest");
+        assert!(cluster.reaches(27_000, |it| it.leader() == Some(first)), "{seed}: it stays away");
+    }
+}
+
+#[test]
+fn in_a_jam_a_leader_bears_a_busy_machine_or_a_long_way_for_a_minute() {
+    for (vitals, distance_ms) in [(starved(200), 0), (SOUND, 200)] {
+        let (mut cluster, leader, term) = lightly_loaded(0);
+        report(&mut cluster, leader, [Vitals { is_jammed: true, ..vitals }, SOUND, SOUND]);
+        cluster.distance_ms[leader] = distance_ms;
+        assert!(!cluster.reaches(59_000, |it| it.newest_term() > term), "{distance_ms} ms");
+        assert!(cluster.reaches(75_000, |it| it.newest_term() > term), "{distance_ms} ms");
+    }
 }
 
 #[test]

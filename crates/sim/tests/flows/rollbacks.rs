@@ -354,7 +354,8 @@ fn a_hello_that_comes_during_a_start_is_answered_at_its_end_or_soon_refused() {
         let dials = Rc::<RefCell<BTreeSet<_>>>::default();
         let seen = dials.clone();
         world.tap(move |frame, _| {
-            let is_dial = frame.is_hello && frame.from == Party::Phone(0) && frame.to.relay().is_some();
+            let is_dial =
+                frame.is_hello && frame.from == Party::Phone(0) && frame.to.relay().is_some();
             seen.borrow_mut().extend(is_dial.then_some(frame.connection));
             Action::Pass
         });

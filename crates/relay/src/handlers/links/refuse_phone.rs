@@ -28,7 +28,8 @@ impl RefusePhoneHandler<'_> {
             // A greeting could tell it a false outcome. If it lies, it keeps out only itself.
             vec![ToPhone::Behind]
         } else if !self.rollback.is_serving() {
-            if !self.rollback.early_hellos_mut().keep(connection, phone, bytes, self.context.now_ms) {
+            if !self.rollback.early_hellos_mut().keep(connection, phone, bytes, self.context.now_ms)
+            {
                 self.effects.close_at_once(connection);
             }
             return true;

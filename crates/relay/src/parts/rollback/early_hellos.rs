@@ -23,7 +23,13 @@ pub(crate) struct EarlyHellos {
 
 impl EarlyHellos {
     /// Tells whether it is kept.
-    pub fn keep(&mut self, connection: ConnectionId, phone: PhoneId, hello: &[u8], now_ms: u64) -> bool {
+    pub fn keep(
+        &mut self,
+        connection: ConnectionId,
+        phone: PhoneId,
+        hello: &[u8],
+        now_ms: u64,
+    ) -> bool {
         let until_ms = *self.until_ms.get_or_insert(now_ms + EARLY_HELLOS_MS);
         let is_kept = now_ms < until_ms && self.hellos.len() < MAX_HELLOS;
         self.hellos.extend(is_kept.then(|| (connection, (phone, hello.to_vec()))));
