@@ -75,10 +75,15 @@ class Network:
         ) as process:
             try:
                 signal.alarm(PATIENCE_S)
-                line = next((it for it in process.stdout or [] if ready in it), "")
+                said = [""]
+                while (
+                    ready not in said[-1] and process.stdout and (line := process.stdout.readline())
+                ):
+                    said.append(line)
                 signal.alarm(0)
-                require(bool(line) or process.wait() == -signal.SIGKILL, f"{words} cannot start")
-                yield line
+                is_ready = ready in said[-1]
+                require(is_ready or process.wait() == -signal.SIGKILL, "".join(said[-5:]))
+                yield said[-1] if is_ready else ""
             finally:
                 process.send_signal(end)
                 process.communicate()
