@@ -10,6 +10,9 @@ use crate::generate;
 use crate::script::{Millis, Node};
 
 pub(super) const RTT_MS: u32 = 300;
+const RELAYS: u16 = 40;
+/// Of four towers each.
+const GROUPS: u16 = 15;
 const RATE: f64 = 3000.0;
 /// The phones that are awake at the start have all connected by then.
 const STORM_AT_S: u32 = 40;
@@ -42,12 +45,13 @@ fn traffic(options: &Options) -> generate::Options {
     let storm_s = options.seconds.unwrap_or(STORM_S);
     // A shorter storm is as fierce, with fewer phones.
     let in_storm = |count: f64| (count * size * f64::from(storm_s) / f64::from(STORM_S)) as u32;
-    let relays = ((40.0 * size).round() as u16).max(2);
+    let relays = ((f64::from(RELAYS) * size).round() as u16).max(2);
+    let groups = relays.saturating_mul(GROUPS).div_ceil(RELAYS);
     generate::Options {
         seed: options.seed,
         phones: options.scaled(2_000_000),
         relays,
-        towers: crate::script::World::towers_for(relays.div_ceil(2), options.sites.sites),
+        towers: crate::script::World::towers_for(groups, options.sites.sites),
         rate: RATE * size * load,
         // Wakes keep pace with payments, so that batches and mailboxes keep their sizes.
         cycle_s: (3600.0 / load).round() as u32,
@@ -192,4 +196,16 @@ pub(super) fn costs(
         ]);
     }
     figures
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenarios::{Name, tests::options};
+
+    #[test]
+    fn the_full_size_has_the_briefs_40_relays_and_60_towers() {
+        let generate::Options { relays, towers, .. } = traffic(&options(Name::Headline, 1.0, 1));
+        assert_eq!((relays, towers), (40, 60));
+    }
 }

@@ -371,7 +371,7 @@ mod tests {
     use super::*;
     use crate::script;
 
-    fn options(name: Name, scale: f64, seed: u64) -> Options {
+    pub(super) fn options(name: Name, scale: f64, seed: u64) -> Options {
         Options {
             name,
             scale,
