@@ -2,6 +2,7 @@
 //!
 //! Each count is held at its best so far. If your change lowers one, lower its limit too.
 
+mod diaries;
 mod links;
 mod relays;
 mod towers;

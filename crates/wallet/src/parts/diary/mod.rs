@@ -212,15 +212,19 @@ impl StoredDiary {
         self.edit().reading.iter_mut().for_each(|it| it.finish_tower(tower));
     }
 
-    /// `None` if the diary is not being read.
+    /// `None` if the diary is not being read. It is stored with the next write.
     pub fn add_read_page(
         &mut self,
         page: &DiaryPage,
         entries: Vec<Entry>,
         group: GroupId,
     ) -> Option<()> {
-        self.edit().reading.as_mut()?.add(page, entries, group);
+        self.edit_in_passing().reading.as_mut()?.add(page, entries, group);
         Some(())
+    }
+
+    pub fn store_read_pages(&mut self) {
+        self.edit();
     }
 
     pub fn read_for_close(&mut self) {

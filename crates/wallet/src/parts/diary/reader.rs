@@ -15,6 +15,8 @@ use crate::timing::{GAP_MS, QUICK_READ_MS, READ_BACKOFF, READ_PATIENCE};
 
 const AT_ONCE: usize = 12;
 const FIRST_BYTES: u32 = 2048;
+/// A spell of coverage leaves at most one in so many of its portions unstored.
+const UNSTORED_SHARE: u32 = 5;
 
 /// For one spell of coverage.
 #[derive(Default)]
@@ -29,6 +31,8 @@ pub(crate) struct Reader {
     /// The pages are to be taken in, and whether they are all.
     recall: Option<bool>,
     doublings: u32,
+    portions: u32,
+    stored_portions: u32,
 }
 
 struct Call {
@@ -65,6 +69,17 @@ impl Reader {
 
     pub fn portion_bytes(&self) -> u32 {
         (FIRST_BYTES << self.doublings.min(8)).min(MAX_READ_BYTES)
+    }
+
+    /// Tells whether to store what has been read. Each write has all the pages so far, so one for
+    /// every portion would cost the square of the diary.
+    pub fn count_portion(&mut self) -> bool {
+        self.portions += 1;
+        let is_due = self.portions - self.stored_portions > self.portions / UNSTORED_SHARE;
+        if is_due {
+            self.stored_portions = self.portions;
+        }
+        is_due
     }
 
     /// A portion is allowed 4 kbit/s.

@@ -145,6 +145,9 @@ impl ReadPagesHandler<'_> {
             Stage::Sending(from) => from,
             Stage::Probed | Stage::Has(_) => return None,
         };
+        if !pages.is_empty() && self.diary_calls.reader.count_portion() {
+            self.diary.store_read_pages();
+        }
         for page in &pages {
             let entries = self.diary_calls.keys(&self.settings.seed).open(page)?;
             self.diary.add_read_page(page, entries, group)?;
