@@ -6,14 +6,14 @@
 mod doubts;
 mod listing;
 mod pass;
+mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wallet::phone::{BatchId, Error, Payees, PaymentSummary, Phone, Store};
-use tallyfern_wallet::{Expiry, Order, OrderId};
+use tallyfern_wallet::{Expiry, Order, OrderId, PayError};
 use tallyfern_wire::currency::{Currency, shown};
-use tallyfern_wire::limits::MAX_HOLDS;
 use tallyfern_wire::request::PaymentRequest;
 use tallyfern_wire::sale::Bill;
 use tallyfern_wire::{Amount, codec};
@@ -21,6 +21,7 @@ use utoipa::ToSchema;
 
 pub use self::doubts::allow;
 pub use self::listing::{Batches, Summary, list};
+pub use self::waiting::Waiting;
 use crate::office::Record;
 use crate::payments::{Names, Status, Terms};
 use crate::refusal::Code;
@@ -28,7 +29,8 @@ use crate::tokens::Token;
 use crate::vouchers::Voucher;
 use crate::{Key, Office, Refusal, Time, Units};
 
-pub const MAX_ROWS: usize = MAX_HOLDS;
+/// Of a batch that goes in parts.
+pub const MAX_ROWS: usize = 65_536;
 const MAX_NAME_BYTES: usize = 200;
 /// How often a row can be sent. Each time has the next id.
 const SENDINGS: u64 = 8;
@@ -72,6 +74,18 @@ pub struct Wishes {
     pub dry_run: bool,
     /// The relay has just said what the wallet has paid within the last day.
     pub is_pass_fresh: bool,
+    /// The caller stays to [feed in](Waiting) the rows that have no place yet. Otherwise they refuse
+    /// the batch, as nobody would send them.
+    pub in_parts: bool,
+}
+
+pub struct Put {
+    /// As it stood before.
+    pub before: Batch,
+    /// How many rows were due.
+    pub due: usize,
+    /// Those of them that are not queued yet.
+    pub waiting: Waiting,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -253,7 +267,7 @@ fn check(
     rows: &[Row],
     expiry: Expiry,
 ) -> Result<Kept, Refusal> {
-    check_size(rows.len())?;
+    check_size(rows.len(), MAX_ROWS)?;
     let keep = |row: &Row, first_id| {
         let Row { number, name, terms } = row.clone();
         let order = terms.order(first_id, expiry);
@@ -269,9 +283,9 @@ fn check(
     Ok(Kept { key: Some(key.clone()), expiry, rows: Refusal::unless_any(rows)? })
 }
 
-pub(crate) fn check_size(rows: usize) -> Result<(), Refusal> {
-    let refusal = || Refusal::invalid(format!("a batch has from 1 to {MAX_ROWS} rows"));
-    (1..=MAX_ROWS).contains(&rows).then_some(()).ok_or_else(refusal)
+pub(crate) fn check_size(rows: usize, most: usize) -> Result<(), Refusal> {
+    let refusal = || Refusal::invalid(format!("a batch has from 1 to {most} rows"));
+    (1..=most).contains(&rows).then_some(()).ok_or_else(refusal)
 }
 
 /// Why a row that has failed cannot be sent again. It must not hold up the others.
@@ -294,8 +308,7 @@ fn obstacle(
     }
 }
 
-/// Queues the rows that have not been sent, and tells how many they are. The batch is as it stood
-/// before.
+/// Queues the rows that have not been sent.
 pub fn put(
     office: &Office,
     phone: &mut Phone,
@@ -303,7 +316,7 @@ pub fn put(
     key: &Key,
     rows: &[Row],
     wishes: Wishes,
-) -> Result<(Batch, usize), Refusal> {
+) -> Result<Put, Refusal> {
     let mut kept = check(office, phone, key, rows, wishes.expiry)?;
     let (id, known) = (kept.id(office, key), office.get::<Kept>(key)?);
     if let Some(known) = &known {
@@ -351,13 +364,17 @@ pub fn put(
     let due = all.map(|((row, kept), report)| (row.number, next_sending(row, kept, report)));
     let (orders, vouchers): (Vec<Order>, Vec<Voucher>) =
         Refusal::unless_any(due)?.into_iter().flatten().unzip();
-    let count = orders.len();
     doubts::check((office, phone), (&kept, &before), &orders, wishes)?;
-    phone.check_rows(&orders)?;
+    match phone.check_rows(&orders) {
+        Err(Error::Pay(PayError::TooMany)) if wishes.in_parts => {}
+        checked => checked?,
+    }
     pass::check(phone.wallet(), &orders, wishes.is_pass_fresh)?;
+    let due = orders.len();
     if wishes.dry_run {
         let total: Units = vouchers.iter().map(|it| Units(it.total)).sum();
-        return token.check_charge(office, total.0, Time::now()).map(|()| (before, count));
+        token.check_charge(office, total.0, Time::now())?;
+        return Ok(Put { before, due, waiting: Waiting::new(id, orders) });
     }
     office.transact(|| {
         for (row, report) in kept.rows.iter().zip(&before.rows) {
@@ -373,8 +390,9 @@ pub fn put(
         token.charge(office, charges.sum::<Result<Units, _>>()?.0, now)?;
         office.put(key, &kept)
     })?;
-    phone.queue_rows(id, orders)?;
-    Ok(phone.store_order().map(|()| (before, count))?)
+    let mut waiting = Waiting::new(id, orders);
+    waiting.feed(phone)?;
+    Ok(Put { before, due, waiting })
 }
 
 /// If every row of that batch has been sent, its repeat has the same payees, whoever has their

@@ -10,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use encoding_rs::Encoding;
 use serde::Serialize;
-use tallyfern_serve::batches::{self, Batch, Summary, Wishes};
+use tallyfern_serve::batches::{self, Batch, Put, Summary, Waiting, Wishes};
 use tallyfern_serve::payments::Status;
 use tallyfern_serve::sheet::{self, DecimalMark, Stated};
 use tallyfern_serve::tokens::Token;
@@ -20,11 +20,12 @@ use tallyfern_wallet::phone::text::quoted;
 use tallyfern_wallet::{Life, Span};
 use tallyfern_wire::Amount;
 use tallyfern_wire::currency::{Currency, TypedAmount, shown};
+use tallyfern_wire::limits::MAX_HOLDS;
 use tokio::task::spawn_blocking;
 
 use super::Printer;
 use super::line::Line;
-use super::online::Online;
+use super::online::{Needs, Online};
 use super::options::Budget;
 use crate::arguments::amount;
 use crate::terminal::{count, harmless, shell_word};
@@ -193,21 +194,40 @@ pub async fn pay(mut online: Online<'_>, text: &str, options: &Options) -> anyho
     if !dry_run {
         online.catch_up().await?;
     }
-    let wishes = Wishes { expiry, resend, dry_run, is_pass_fresh: online.renew_pass().await? };
+    let is_pass_fresh = online.renew_pass().await?;
+    let wishes = Wishes { expiry, resend, dry_run, is_pass_fresh, in_parts: true };
     let office = Office::open(online.phone.store())?;
     let put = batches::put(&office, &mut online.phone, &Token::owner(), batch, &rows, wishes);
-    let (before, new) = put.inspect_err(list_faults)?;
+    let Put { before, due, mut waiting } = put.inspect_err(list_faults)?;
     if dry_run {
-        report(&before, new, true, printer);
+        report(&before, due, true, printer);
         return Ok(());
     }
     online.note_order();
+    let fed = feed(&mut online, &mut waiting).await;
     let queued = batches::get(&office, online.phone.store(), batch)?.queued();
     let sent = if queued.is_empty() { Ok(()) } else { online.until_sent(&queued).await? };
     let after = batches::get(&office, online.phone.store(), batch)?;
-    report(&after, new, false, printer);
+    report(&after, due - waiting.rows(), false, printer);
     online.finish().await;
+    fed.with_context(|| {
+        format!("repeat this command to order the other {}", count(waiting.rows() as u64, "row"))
+    })?;
     judge(&after, sent)
+}
+
+/// Orders the rows that had no place, as payees collect the others.
+async fn feed(online: &mut Online<'_>, waiting: &mut Waiting) -> anyhow::Result<()> {
+    while waiting.rows() > 0 {
+        if let Err(cause) = online.until(Needs::RelayAndChain, |it| waiting.can_feed(it)).await? {
+            bail!(
+                "a wallet can have {MAX_HOLDS} payments unfinished, so payees must collect first, \
+                 and {cause}"
+            );
+        }
+        waiting.feed(&mut online.phone)?;
+    }
+    Ok(())
 }
 
 pub fn list(store: &Store, key: Option<&Key>, printer: &Printer) -> anyhow::Result<()> {

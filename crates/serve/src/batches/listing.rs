@@ -10,8 +10,9 @@ use super::{Batch, Kept, SENDINGS};
 use crate::vouchers::Voucher;
 use crate::{Key, Office, Refusal, Time, Units};
 
-/// Each reads all of its rows.
 const MAX_PAGE: u32 = 20;
+/// Each batch reads all of its rows, so a page ends with the one that passes so many.
+const PAGE_ROWS: usize = 8192;
 
 #[derive(Serialize, ToSchema)]
 pub struct Batches {
@@ -51,11 +52,18 @@ fn key_of(office: &Office, kept: &Kept) -> Result<Option<Key>, Refusal> {
 }
 
 pub fn list(office: &Office, store: &Store, before: Option<u64>) -> Result<Batches, Refusal> {
-    let (page, mut batches) = (office.page::<Kept>(before, MAX_PAGE)?, Vec::new());
-    for (_, kept) in &page {
-        if let Some(key) = key_of(office, kept)? {
+    let (mut batches, mut next, mut rows) = (Vec::new(), before, 0);
+    for _ in 0..MAX_PAGE {
+        let Some((place, kept)) = office.page::<Kept>(next, 1)?.pop() else {
+            return Ok(Batches { batches, next: None });
+        };
+        (next, rows) = (Some(place), rows + kept.rows.len());
+        if let Some(key) = key_of(office, &kept)? {
             batches.push(kept.report(store, key, false)?.into());
         }
+        if rows > PAGE_ROWS {
+            break;
+        }
     }
-    Ok(Batches { batches, next: page.get(MAX_PAGE as usize - 1).map(|it| it.0) })
+    Ok(Batches { batches, next })
 }

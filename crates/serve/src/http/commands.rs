@@ -11,14 +11,14 @@ use futures_util::stream::poll_fn;
 use tallyfern_wire::crypto::sha256;
 use tokio::sync::mpsc;
 
-use super::extract::{BATCH_BODY_BYTES, read_body};
+use super::extract::read_body;
 use super::{bearer, listener, no_token};
 use crate::door::COMMANDS_PATH;
 use crate::refusal::Code;
 use crate::{Caller, Refusal};
 
 /// A file of wages grows as it is put into JSON.
-const MAX_COMMAND_BYTES: usize = 4 * BATCH_BODY_BYTES;
+const MAX_COMMAND_BYTES: usize = 4 * crate::sheet::MAX_BYTES;
 
 pub fn route(pass: &str, commands: mpsc::Sender<(String, Caller)>) -> Router {
     // The time that it takes to compare two hashes tells nothing of the pass.

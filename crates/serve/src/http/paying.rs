@@ -8,6 +8,7 @@ use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
 use tallyfern_wallet::phone::{Error, Payees, payee_name};
 use tallyfern_wire::currency::Currency;
+use tallyfern_wire::limits::MAX_HOLDS;
 use tallyfern_wire::number::Number;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -206,19 +207,20 @@ async fn put_batch(
     let Body(mut new) = Body::<NewBatch>::parse(body)?;
     let (outline, its_key) = (desk.outline(), key.clone());
     let expiry = lifetime(new.collect_within.take(), outline.directory())?.expiry();
-    batches::check_size(new.rows.len())?;
+    batches::check_size(new.rows.len(), MAX_HOLDS)?;
     let earlier = (!resend).then(|| Earlier::Batch(key.clone()));
     let payees = look_up(&desk, new.rows.iter().map(|it| it.to.clone()).collect(), earlier).await?;
     // Each invoice has a signature to check, which takes too long for this thread or the wallet's.
     let rows = desk.read(move |_, _| new.read_rows(&payees, outline.currency())).await?;
     let mut seat = desk.seat(&shared).await?;
-    let wishes = Wishes { expiry, resend, dry_run, is_pass_fresh: seat.renew_pass().await };
+    let is_pass_fresh = seat.renew_pass().await;
+    let wishes = Wishes { expiry, resend, dry_run, is_pass_fresh, in_parts: false };
     let put = desk.read(move |office, _| {
         let _permit = permit;
         batches::put(office, seat.phone_mut(), &token, &its_key, &rows, wishes)
     });
-    let (before, queued) = put.await?;
-    Ok(if dry_run { made(false, before) } else { made(queued > 0, batch(&desk, key, wait).await?) })
+    let batches::Put { before, due, .. } = put.await?;
+    Ok(if dry_run { made(false, before) } else { made(due > 0, batch(&desk, key, wait).await?) })
 }
 
 /// Report each row of a batch
@@ -244,7 +246,7 @@ struct BatchPage {
     before: Option<super::extract::Number>,
 }
 
-/// List the batches, twenty at a time
+/// List the batches, up to twenty at a time
 ///
 /// It needs `read`.
 #[utoipa::path(get, path = "/v1/batches", tag = "paying", params(BatchPage),

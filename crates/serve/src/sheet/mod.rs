@@ -23,7 +23,8 @@ use crate::Refusal;
 use crate::batches::{self, MAX_ROWS, Row};
 use crate::payments::Terms;
 
-pub const MAX_BYTES: usize = 8 * 1024 * 1024;
+/// An invoice and a hundred more bytes in each row.
+pub const MAX_BYTES: usize = 384 * MAX_ROWS;
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// Titles and notes above the heading.
 const MAX_TITLE_ROWS: usize = 50;
@@ -42,7 +43,7 @@ pub struct Stated {
 pub fn numbers(text: &str) -> Result<Vec<String>, Refusal> {
     let (heading, _, rest) = find_heading(text)?;
     let lines: Vec<_> = rest.take(MAX_ROWS + 2).collect();
-    batches::check_size(lines.len().saturating_sub(1).max(1))?;
+    batches::check_size(lines.len().saturating_sub(1).max(1), MAX_ROWS)?;
     let payees = lines.iter().map(|it| it.get(heading.invoice));
     Ok(payees.filter(|it| Number::is_meant_by(it)).map(Into::into).collect())
 }
@@ -59,7 +60,7 @@ pub fn read(
         Some((last, others)) if last.says_total(heading.invoice) => (Some(last), others),
         _ => (None, &lines[..]),
     };
-    batches::check_size(rows.len())?;
+    batches::check_size(rows.len(), MAX_ROWS)?;
     let numbers = lines
         .iter()
         .map(|it| (it.number(), split_code(&numeral(it.get(heading.amount))).0.to_owned()));

@@ -8,7 +8,7 @@ use tallyfern_wire::channel::{Changes, ClaimEnd, Presigned};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::RelayEntry;
-use tallyfern_wire::limits::{MAX_AMOUNT, MAX_HOLDS, MAX_MEMO_BYTES};
+use tallyfern_wire::limits::{MAX_AMOUNT, MAX_MEMO_BYTES};
 use tallyfern_wire::payment::{Face, Note};
 use tallyfern_wire::phone::Ending;
 use tallyfern_wire::{Amount, Height, PaymentHash, RefundToken, StateNumber, Tag, codec};
@@ -95,8 +95,9 @@ impl<'a> PaymentsQuery<'a> {
         let spendable = self.money().balance().spendable;
         first_failure([
             (needed <= spendable, PayError::Funds { needed, spendable }),
-            (self.outgoing.len() + orders.len() <= MAX_HOLDS, PayError::TooMany),
             (self.has_room_for_holds(&holds, |_| true), PayError::TooManySmall),
+            // Last, so that it tells a batch in parts that nothing else is wrong.
+            (orders.len() <= self.outgoing.free_places(), PayError::TooMany),
         ])?;
         Ok(home.line)
     }

@@ -157,6 +157,11 @@ impl Wallet {
         self.parts.outgoing.iter().filter(|it| it.stage == OutgoingStage::Queued).map(|it| it.id)
     }
 
+    /// How many more payments can be unfinished at once.
+    pub fn free_places(&self) -> usize {
+        self.parts.outgoing.free_places()
+    }
+
     /// Until its relay knows the phone, what is paid to its invoice is refunded. A restore may have
     /// yet to learn which relay that is.
     pub fn knows_its_relay(&self) -> bool {

@@ -3,6 +3,7 @@
 mod backups;
 mod day;
 mod doubts;
+mod large;
 mod restores;
 pub mod rig;
 mod webhooks;

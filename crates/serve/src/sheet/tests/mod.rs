@@ -88,7 +88,7 @@ fn a_doubtful_file_is_refused_with_its_cause() {
         ("invoice,amount (KES)\n@,25 USD", "two units"),
         ("invoice,amount,unit\n@,25,0 KES", "the currency's code"),
         ("invoice,amount (KES),amount (USD)\n@,25,1", "two columns"),
-        ("invoice,amount (KES)\n", "from 1 to 8192 rows"),
+        ("invoice,amount (KES)\n", "from 1 to 65536 rows"),
         ("invoice,amount (KES)\n@,1,250", "more cells than the heading"),
         ("invoice,amount (KES),memo\n@,1,250.50,", "split its amount"),
         ("invoice,amount (KES),memo\n@,1250,50", "split its amount"),

@@ -16,6 +16,7 @@ use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::forwarding::{Bucket, MAX_LOOKUPS};
 use tallyfern_wire::invoice::Payee;
+use tallyfern_wire::limits::MAX_HOLDS;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::payment::ticket::PaymentTicket;
 use tallyfern_wire::phone::{Ending, Outcome, Rejection};
@@ -80,6 +81,10 @@ impl OutgoingPayments {
     pub fn load(&mut self, number: u64, sent: Outgoing) {
         let book = if sent.is_stranded { &mut self.1 } else { &mut self.0 };
         book.load(sent.face.hash, number, sent);
+    }
+
+    pub fn free_places(&self) -> usize {
+        MAX_HOLDS.saturating_sub(self.len())
     }
 
     pub fn to_records(&self) -> impl Iterator<Item = Payment> {
