@@ -171,13 +171,14 @@ impl Outgoing {
         self.flights.iter().any(|it| it.has_been_stalled_for(TRUSTED_TRIES))
     }
 
+    /// Tells whether something was sent again that had only been held up.
     pub fn acknowledge(
         &mut self,
         now: Duration,
         &Packet { received, ref early, .. }: &Packet,
         round_trip: Option<Duration>,
         width: &mut Width,
-    ) -> Result<(), CloseCause> {
+    ) -> Result<bool, CloseCause> {
         if received > self.end() {
             return Err(CloseCause::Corrupt);
         }
@@ -186,7 +187,7 @@ impl Outgoing {
             range.end <= received
                 || early.clone().any(|it| it.start <= range.start && range.end <= it.end)
         };
-        let mut latest = None;
+        let (mut latest, mut was_held_up) = (None, false);
         for flight in self.flights.extract_if(.., has_arrived) {
             self.largest_arrived_bytes = self.largest_arrived_bytes.max(flight.bytes());
             self.delivered_bytes += flight.bytes() as u64;
@@ -198,6 +199,8 @@ impl Outgoing {
             // An answer that comes too soon is to an earlier sending.
             if flight.is_original() || round_trip.is_some_and(|it| it <= took + STAMP_ERROR) {
                 latest = latest.max(Some(flight.turn()));
+            } else {
+                was_held_up |= round_trip.is_some() && flight.tries.round() > 0;
             }
         }
         // A full list says nothing of what lies past its end.
@@ -210,7 +213,7 @@ impl Outgoing {
         }
         self.acknowledged = self.acknowledged.max(received);
         self.forget_up_to(received);
-        Ok(())
+        Ok(was_held_up)
     }
 
     /// For bytes that need never be sent again.

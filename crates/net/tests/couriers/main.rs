@@ -124,6 +124,23 @@ fn large_flights_get_no_copy_on_a_link_that_has_long_lost_nothing_and_two_after_
     assert_eq!(sendings(&mut network), 3);
 }
 
+#[test]
+fn once_a_queue_has_passed_for_a_loss_nothing_is_copied_for_about_a_wake() {
+    let mut network = greeted(FAIR);
+    network.weather.round_trip = ms(600);
+    network.say(PHONE, 400);
+    network.run_until(Network::is_quiet);
+    let mut sendings = || {
+        network.weather = FAIR;
+        network.sent.clear();
+        network.say(PHONE, 400);
+        network.run_until(Network::is_quiet);
+        network.data_bytes(|_| true) / 400
+    };
+    let sendings = Vec::from_iter((0..30).map(|_| sendings()));
+    assert!(sendings[..15] == [1; 15] && sendings[29] > 1, "{sendings:?}");
+}
+
 /// So many wakes in a row, each with the run that the last has left. Gives the bytes of their streams.
 fn wakes(run: &mut CleanRun, weather: Weather, seeds: Range<u64>) -> Vec<(usize, Duration)> {
     let each = |seed| {
