@@ -193,7 +193,18 @@ impl Wallet {
         self.parts.write_pages().write_diary(is_unsaved);
 
         // 9. Send all that the turn has said to the relay together.
+        self.spare_ping();
         self.parts.flush_link().flush_link();
+    }
+
+    /// A phone that has done all its work awaits no answer, so it pings only to hear of new mail in time.
+    fn spare_ping(&mut self) {
+        let now_ms = self.parts.context.now_ms();
+        if self.parts.link.connection().is_some_and(|it| it.has_early_ping(now_ms))
+            && self.is_synced()
+        {
+            self.parts.link.connection_mut().into_iter().for_each(|it| it.put_ping_off());
+        }
     }
 
     fn start_coverage(&mut self) {

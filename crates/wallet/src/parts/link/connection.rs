@@ -31,6 +31,8 @@ pub(crate) struct Connection {
     dial_took_ms: u64,
     /// As far as the dial tells.
     first_round_trip_ms: u64,
+    /// The dial took less than the round trip that is remembered, so only a pong can tell the new one.
+    is_quicker: bool,
     quickest_pong_ms: Option<u64>,
     width: Width,
     /// When the slowest link would have carried all that was sent since the relay last spoke.
@@ -43,6 +45,7 @@ pub(crate) struct Connection {
     active_ms: u64,
     /// The relay has said that it may be silent until then.
     busy_until_ms: u64,
+    heard_ms: u64,
     ping_at_ms: u64,
     /// When each unanswered ping was sent, oldest first.
     pinged_ms: VecDeque<u64>,
@@ -58,6 +61,7 @@ impl Connection {
             dialled_ms,
             dial_took_ms,
             first_round_trip_ms: usual.of_dial_ms(dial_took_ms),
+            is_quicker: dial_took_ms < usual.ms(),
             quickest_pong_ms: None,
             width: Width::default(),
             uploaded_ms: 0,
@@ -65,6 +69,7 @@ impl Connection {
             shared_ms: now_ms + if dial_took_ms >= NARROW_DIAL_MS { DIAL_REST_MS } else { 0 },
             active_ms: now_ms,
             busy_until_ms: 0,
+            heard_ms: now_ms,
             ping_at_ms: 0,
             pinged_ms: VecDeque::new(),
             dead_at_ms: None,
@@ -164,7 +169,7 @@ impl Connection {
         }
         let least_ms = if self.width.is_narrow() { NARROW_PING_MS } else { IDLE_PING_MS.0 };
         let pause_ms = (idle_ms * IDLE_GROWTH).clamp(least_ms, IDLE_PING_MS.1);
-        self.ping_at_ms = (now_ms + pause_ms).max(self.busy_until_ms);
+        (self.heard_ms, self.ping_at_ms) = (now_ms, (now_ms + pause_ms).max(self.busy_until_ms));
         self.downloaded_ms = announced.map_or(0, |bytes| now_ms + self.transfer_ms(bytes));
         // The relay may speak while the phone's own bytes are still queued.
         let queued_ms = if self.may_be_narrow() { now_ms + SLOW_FRAME_MS } else { 0 };
@@ -178,6 +183,23 @@ impl Connection {
 
     pub fn ping_now(&mut self) {
         self.ping_at_ms = 0;
+    }
+
+    /// Whether a ping is due that only a phone which awaits something has use for. One that has just
+    /// paid may see its payee collect.
+    pub fn has_early_ping(&self, now_ms: u64) -> bool {
+        self.dead_at_ms.is_none()
+            && !self.session.offers.has_added_hold()
+            && (!self.is_quicker || self.quickest_pong_ms.is_some())
+            && (self.ping_at_ms..self.latest_ping_ms()).contains(&now_ms)
+    }
+
+    pub fn put_ping_off(&mut self) {
+        self.ping_at_ms = self.latest_ping_ms();
+    }
+
+    fn latest_ping_ms(&self) -> u64 {
+        self.heard_ms + IDLE_PING_MS.1
     }
 
     pub fn on_pong(&mut self, now_ms: u64) {
