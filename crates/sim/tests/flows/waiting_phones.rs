@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use std::iter::zip;
 use std::rc::Rc;
 
+use tallyfern_net::datagram::{CleanRun, Experience};
 use tallyfern_sim::{Action, Death, Party, Shape, World};
-use tallyfern_wallet::Expiry;
 use tallyfern_wallet::phone::{Obstacle, Refusal};
+use tallyfern_wallet::{Expiry, LinkId};
 use tallyfern_wire::ConnectionId;
 use tallyfern_wire::deadlines::{BURIED_BLOCKS, Margins};
 use tallyfern_wire::tower::ToTower;
@@ -244,8 +245,8 @@ fn are_all_paid(world: &World) -> bool {
 #[test]
 fn a_crowd_whose_towers_stand_still_waits_at_its_relay_and_is_paid_once_they_are_back() {
     let (mut world, diallers) = strand_payees(8);
-    // Meanwhile the relay's links to them end.
-    world.run_for(9000);
+    // The relay's links to them end meanwhile. After a longer outage it would let the crowd try them.
+    world.run_for(5500);
     stall_towers(&mut world, false);
     assert!(world.run_until(8000, are_all_paid));
     assert!(
@@ -258,6 +259,33 @@ fn a_crowd_whose_towers_stand_still_waits_at_its_relay_and_is_paid_once_they_are
 #[test]
 fn a_crowd_whose_first_groups_stay_out_gets_to_the_third() {
     assert!(strand_payees(12).0.run_until(27_000, are_all_paid));
+}
+
+#[test]
+fn a_crowd_whose_relay_alone_is_cut_off_from_all_towers_is_paid_in_time() {
+    let (mut world, _) = strand_payees(8);
+    world.partition(&[&[world.leader(0).unwrap()], &Vec::from_iter((0..8).map(Party::Tower))]);
+    stall_towers(&mut world, false);
+    assert!(world.run_until(24_000, are_all_paid));
+}
+
+#[test]
+fn a_phone_does_not_trust_datagrams_after_a_wake_in_vain() {
+    let mut world = World::new(Shape { relays: 1, ..Shape::default() });
+    world.wake(PHONE);
+    world.run_for(1000);
+    let seen = Experience { clean_run: CleanRun::LONG, kbit_s: 0 };
+    world.with_wallet(PHONE, |wallet| {
+        (0..100).for_each(|it| wallet.note_experience(LinkId(it), seen))
+    });
+    world.partition(&[&[Party::Phone(PHONE)], &world.env.shape.servers()]);
+    let trusts = [(); 2].map(|()| {
+        world.sleep(PHONE);
+        world.wake(PHONE);
+        world.run_for(3000);
+        world.wallet(PHONE).outlook().trusts_datagrams
+    });
+    assert_eq!(trusts, [true, false]);
 }
 
 #[test]

@@ -70,7 +70,9 @@ impl Wallet {
         let routing = &self.parts.towers.routing;
         let is_pressed = urgency == Urgency::Deadline
             || (routing.owed_since_ms().is_some() && !routing.is_lost());
-        let trusts_datagrams = experience.clean_run.has_begun() && !is_pressed;
+        // After a wake in vain the network may block them, and this wake be too short for a late TCP.
+        let is_in_doubt = self.parts.directory_lookup.follows_silence();
+        let trusts_datagrams = experience.clean_run.has_begun() && !is_pressed && !is_in_doubt;
         Outlook { round_trip, is_shared, is_sparing, trusts_datagrams, urgency, experience }
     }
 
