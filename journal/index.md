@@ -219,6 +219,8 @@ by their words, so one that has several subjects stands under only one of them.
 - [9342](9342-a-backlog-in-one-flight.md) A backlog in one flight
 - [9344](9344-a-lowered-cap-cost-a-payee-two-blocks.md) A lowered cap cost a payee two blocks
 - [9470](9470-a-payday-in-an-outage.md) A payday in an outage
+- [9540](9540-a-merchant-kept-from-the-short-way.md) A merchant kept from the short way
+- [9610](9610-checking-the-release.md) Checking 0.9.0 before its release
 
 ## Closes and the chain
 
@@ -641,6 +643,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9040](9040-a-timeout-ends-one-claim.md) A timeout ends one claim, not the payment
 - [9070](9070-a-restored-close-lost-its-fee.md) A restored close lost its fee for a moment
 - [9220](9220-a-record-with-deposed-leaders.md) A record with deposed leaders, and with witnesses
+- [9634](9634-a-registrar-tells-its-book-from-a-backup.md) A registrar tells its book from a backup
 
 ## Wallets and apps
 
@@ -692,6 +695,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [8192](8192-a-webhook-keeps-its-place.md) A removed webhook keeps its place
 - [8251](8251-a-date-from-the-relay.md) The history takes its date from the relay
 - [9190](9190-a-statement-says-what-it-may-lack.md) A statement says what it may lack
+- [9632](9632-a-library-for-cheap-phones.md) A library for cheap phones
 
 ## Trade
 
@@ -1075,6 +1079,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9380](9380-packets-are-not-the-cost.md) Packets are not what the mesh costs
 - [9400](9400-a-takeover-that-starts-sooner.md) A takeover that starts sooner
 - [9402](9402-a-line-by-waiting-time.md) A line by waiting time did not show a gain
+- [9661](9661-the-last-full-size-run.md) The last full-size run of 0.9.0
 
 ## Speed and load
 
@@ -1124,6 +1129,9 @@ by their words, so one that has several subjects stands under only one of them.
 - [9362](9362-a-beat-that-stays-short.md) A beat that stays short
 - [9363](9363-no-fat-lto-with-a-profile.md) No fat LTO with a profile
 - [9460](9460-where-the-time-goes-at-full-size.md) Where the time goes at full size
+- [9560](9560-the-servers-build-runs-to-its-end.md) The servers' build runs to its end
+- [9561](9561-what-sharing-costs.md) What a leader's other threads cost
+- [9562](9562-a-flat-profile.md) A flat profile
 - [9660](9660-the-takeover-and-the-brake-at-full-size.md) The takeover and the towers' brake at full size
 
 ## Operating
@@ -1202,6 +1210,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [6450](6450-a-refused-upgrade-left-the-network-down.md) A refused upgrade left the network down
 - [7502](7502-after-a-refused-upgrade.md) After a refused upgrade, a drain stayed and the chain looked down
 - [8010](8010-named-layouts-and-one-wire-break.md) Named layouts, and one break of the wire
+- [9633](9633-the-upgrade-from-0-8-0-by-its-steps.md) The upgrade from 0.8.0, by its steps
 
 ## Checks and reviews
 
