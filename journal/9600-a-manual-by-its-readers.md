@@ -59,5 +59,5 @@ So did the older releases' lists of features and fixes, and changes of behaviour
 ## What was wrong
 
 - The promises said that two honest towers are enough. In a group of five with two down, one colluder can rob a payee.
-- `links.md` gave the protocol's version as 7, `towers.md` said that a tower reads its directory once, `scenarios.md` gave the headline 60 towers for 80, and Contributing named two functions that are gone.
+- `links.md` gave the protocol's version as 7, `towers.md` said that a tower reads its directory once, and Contributing named two functions that are gone.
 - The example of giving a pass failed, as a new wallet's default balance was over the tier's limit.
