@@ -22,10 +22,25 @@ A change of leader did the same. One late lock also began the pause, and each fu
 Sending the signed draft's letters ahead of the welcome was tried first. A new leader's first flight has only 15 kB, so that would have cost the reveal a round trip.
 The releases were then given the 2 s that a lock has. `a_gang_that_gathers_drafts_and_signs_them_at_once_ties_up_one_budget_at_most` failed on that, rightly, as a letter that does not open would hold a wake up as long.
 
+## A nap
+
+**In both tables only the later build has [the lab's single turn for all that waits](9542-a-beat-that-waits-for-commits.md#two-differences-between-the-lab-and-a-phone).** That shortens a merchant's waits by itself, and its share was not measured apart.
+By the spread of a large batch's verdicts, which fell from about 160 ms to 55, it is 100 ms or more of the nap's gain.
+
+Four relays in three sites, and a merchant with 300 payments a second that sleeps for 7 s. Release builds of 52e9eb8c and b18a4872 played together, on two seeds.
+
+| ms | before | after |
+| --- | --- | --- |
+| The backlog: median | 1,839; 2,064 | 1,578; 1,998 |
+| The backlog: p99 | 3,211; 3,473 | 2,028; 2,474 |
+| Payments of the next 3 s: p90 | 2,574; 2,960 | 1,550; 1,830 |
+
+None of these runs had a miss, so their gain is from the places and the lab's turn. The miss was seen in the trace, and the simulator's `flights::merchants` has it after a nap and after a takeover. Both tests fail without the change.
+
 ## A slow relay
 
 Six relays in three sites, with two merchants that get half of 250 payments a second. Three times, one relay's frames to the others took 450 ms longer for 3 s.
-Development builds played together, once. The new one still paused a late relay for 10 s.
+Development builds played together, once. The earlier one also wrote a trace of its merchants' frames, and the later one still paused a late relay for 10 s.
 
 | | before | after |
 | --- | --- | --- |
@@ -35,3 +50,22 @@ Development builds played together, once. The new one still paused a late relay 
 | p99 of all, ms | 2,705 | 2,723 |
 
 **The p99 did not move.** It is the slow relay's own payments, which cross its link three times. Only fewer hops on a trunk would shorten those, and that is a new protocol.
+
+## The targets for three round trips
+
+`tools/measure/calm_waits.py`, shapes `calm` and `nap`, with a release build of b18a4872 on seeds 9545 to 9547. All six audits were clean.
+
+| ms | three runs | target |
+| --- | --- | --- |
+| Paid, at a wake with an outbox: median | 1,278; 1,270; 1,283 | 1,200, missed |
+| The same: p99 | 1,353; 1,329; 1,360 | 1,400 |
+| Saved, an outbox beside letters: median | 698; 698; 697 | 700 |
+| The same: p99 | 1,589; 1,564; 1,593 | 1,000, [missed](9541-why-saved-has-a-tail.md#a-short-lived-payment-beside-letters) |
+| The merchant's backlog: median | 1,787; 1,601; 1,909 | 1,700, met once |
+| Batches that took the short way, in `calm` | 3,425 of 3,442, and none missed | 95% |
+
+**What stands in the way.**
+
+- A merchant that falls asleep with its signature on the way must finish that update first, so its backlog takes four round trips. What does not fit one state takes about 450 ms more.
+- In the full-size storm, 7% of paid payments share a wake with a letter near its cutoff. R32 allows those no blank draft, and their median is 1.85 s. So a p99 of 1.5 s is out of reach on that traffic, even with no fault.
+- Trunks are unchanged. Each of their three commits guards a signature or a promise to lock, so none can go ahead.
