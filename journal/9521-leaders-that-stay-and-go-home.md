@@ -44,3 +44,12 @@ A follower saw no commits, so it never called the network jammed, and let every 
 It now takes its round trip to the leader for a commit, and counts the hellos that it hears as if it let them in. So its limit lasts and grows as the leader's does.
 
 A follower whose own link was bad would then keep a limit for a minute, and might be handed the lead. So a leader with a limit says that it has no time, and a follower drops its own when the leader has time.
+
+## On real processes
+
+Each was one run, beside 52e9eb8c at the same moment. The later build also had other changes to what waiting phones send.
+
+- With one replica paused, the other follower was paused for 6 s. The leader kept its term, where the earlier one stood down and was elected again. With 600 phones the longest waits were alike, at 3.2 and 3.4 s.
+- In `packet_budget.py` at 1.5, with one relay's third replica paused, followers kept their limits for as long as their leaders, where they had lost them within 15 s.
+  **The backlog was no shorter:** 56 s against 54, with 3,814 payments missed against 3,477. Twenty seconds of heavy loss outlast the leader's wait, so both relays still lost their leaders.
+  A kill of a leader just after the relief found none to kill, so no run has yet elected a follower on the limit that it had kept.
