@@ -1,96 +1,51 @@
-//! The history against the chain, in one pass that keeps only what the history names.
+//! The history against the chain: its closes, its penalties and its summonses.
 
 use std::collections::{HashMap, HashSet};
 
-use bitcoin::{OutPoint, Transaction, Txid};
-use tallyfern_chain::Block;
-use tallyfern_wire::chain::{is_commitment, is_exit};
-use tallyfern_wire::{Amount, Height};
+use bitcoin::{OutPoint, Txid};
+use tallyfern_wire::chain::{is_commitment, is_exit, is_summons};
 
-use super::record::Record;
+use super::ledger::Ledger;
+use super::record::{Penalized, Record};
 use super::{Kind, Violations};
-use crate::history::Balance;
+use crate::history::{FaultOp, Publisher};
 use crate::script::RunHeight;
 
-#[derive(Default)]
-struct Facts {
-    /// In the chain's order.
-    commitments: Vec<(Txid, Height)>,
-    exits: Vec<Txid>,
-    /// What each penalty that the history names spends from, once it is found.
-    penalties: HashMap<Txid, Option<Vec<Txid>>>,
-    /// The value of each output that a balance names, while it is unspent.
-    outputs: HashMap<OutPoint, Option<Amount>>,
-}
-
-impl Facts {
-    fn read(&mut self, tx: &Transaction, height: Height) {
-        let txid = tx.compute_txid();
-        if is_commitment(tx) {
-            self.commitments.push((txid, height));
-        } else if is_exit(tx) {
-            self.exits.push(txid);
-        }
-        if let Some(parents) = self.penalties.get_mut(&txid) {
-            *parents = Some(tx.input.iter().map(|input| input.previous_output.txid).collect());
-        }
-        for input in &tx.input {
-            self.outputs.entry(input.previous_output).and_modify(|value| *value = None);
-        }
-        for (output, vout) in tx.output.iter().zip(0..) {
-            let amount = Some(output.value.to_sat());
-            self.outputs.entry(OutPoint { txid, vout }).and_modify(|value| *value = amount);
-        }
+pub fn check(record: &Record, ledger: &Ledger, found: &mut Violations) {
+    check_commitments(record, ledger, found);
+    check_penalties(record, ledger, found);
+    check_summonses(record, ledger, found);
+    for txid in &ledger.invalid {
+        found.add(Kind::ChainDisagrees, txid, "it spends money that is not there");
     }
 }
 
-pub fn check(
-    record: &Record,
-    blocks: impl IntoIterator<Item = anyhow::Result<Block>>,
-    found: &mut Violations,
-) -> anyhow::Result<()> {
-    let phones = record.sorted_phones();
-    let balances = || phones.iter().filter_map(|(_, phone)| phone.balance.as_deref());
-    let mut facts = Facts::default();
-    for balance in balances() {
-        let named = balance.funding.iter().chain(balance.coins.iter().flatten());
-        facts.outputs.extend(named.map(|&outpoint| (outpoint, None)));
-    }
-    let penalties = record.penalized.values().flatten();
-    facts.penalties.extend(penalties.filter_map(|penalty| Some((penalty.txid?, None))));
-    for block in blocks {
-        let block = block?;
-        block.txs.iter().for_each(|tx| facts.read(tx, block.height));
-    }
-    check_commitments(record, &facts, found);
-    check_penalties(record, &facts, found);
-    for txid in &facts.exits {
-        found.add(Kind::ChainDisagrees, txid, "an exit: a relay has left a summons unanswered");
-    }
-    balances().for_each(|balance| check_holdings(balance, &mut facts, found));
-    Ok(())
-}
-
-fn check_commitments(record: &Record, facts: &Facts, found: &mut Violations) {
-    let mut unnamed: HashMap<Txid, Height> = facts.commitments.iter().copied().collect();
+fn check_commitments(record: &Record, ledger: &Ledger, found: &mut Violations) {
+    let commitments = || ledger.all().filter(|it| is_commitment(&it.tx));
+    let mut unnamed: HashMap<Txid, _> = commitments().map(|it| (it.txid, it)).collect();
     let mut lines_without_txid = 0;
     for ((close, _), published) in &record.published {
         let Some(txid) = published.txid else {
             lines_without_txid += 1;
             continue;
         };
-        let Some(height) = unnamed.remove(&txid) else {
+        let Some(commitment) = unnamed.remove(&txid) else {
             found.add(Kind::ChainDisagrees, close, format_args!("no commitment {txid} on chain"));
             continue;
         };
-        let real = record.base_height.map(|base| RunHeight::from(height) - RunHeight::from(base));
+        let is_by_phone = commitment.sides().is_some_and(|it| it.is_by_guest);
+        if close.phone.is_some() && is_by_phone != (published.by == Publisher::Phone) {
+            found.add(Kind::ChainDisagrees, close, format_args!("{txid} is the other side's"));
+        }
+        let height = RunHeight::from(commitment.height);
+        let real = record.base_height.map(|base| height - RunHeight::from(base));
         if let Some(real) = real.filter(|&real| real != published.at.height) {
             let cause = format_args!("published at {real}, not at {}", published.at.height);
             found.add(Kind::ChainDisagrees, close, cause);
         }
     }
     if lines_without_txid == 0 {
-        for (txid, _) in facts.commitments.iter().filter(|(txid, _)| unnamed.contains_key(txid)) {
+        for txid in commitments().map(|it| it.txid).filter(|txid| unnamed.contains_key(txid)) {
             found.add(Kind::ChainDisagrees, txid, "a commitment with no `published` line");
         }
     } else if lines_without_txid != unnamed.len() {
@@ -99,45 +54,51 @@ fn check_commitments(record: &Record, facts: &Facts, found: &mut Violations) {
     }
 }
 
-fn check_penalties(record: &Record, facts: &Facts, found: &mut Violations) {
+fn check_penalties(record: &Record, ledger: &Ledger, found: &mut Violations) {
+    let reorgs = record.fault_lines.iter().filter(|(_, fault)| fault.op == FaultOp::Reorg);
+    let reorgs_t = Vec::from_iter(reorgs.map(|&(t, _)| t));
     for (close, penalties) in &record.penalized {
         let commitments: HashSet<_> = record.commitments(close).filter_map(|c| c.txid).collect();
-        let punishes = |parents: &Vec<Txid>| {
-            commitments.is_empty() || parents.iter().any(|parent| commitments.contains(parent))
+        let punishes = |txid| {
+            let is_its =
+                |spent: OutPoint| commitments.is_empty() || commitments.contains(&spent.txid);
+            ledger.get(txid).is_some_and(|penalty| penalty.spent().any(is_its))
         };
         // After a reorg another wrapping of the penalty may be the one that stayed.
-        let txids: Vec<_> = penalties.iter().filter_map(|penalty| penalty.txid).collect();
-        if let Some(txid) = txids.last()
-            && !txids.iter().any(|txid| facts.penalties[txid].as_ref().is_some_and(punishes))
-        {
-            let cause = format_args!("no penalty {txid} spends from its commitment on chain");
-            found.add(Kind::ChainDisagrees, close, cause);
+        let stays_since =
+            |t| penalties.iter().any(|it| it.at.t >= t && it.txid.is_some_and(punishes));
+        for &Penalized { at, txid } in penalties {
+            let Some(txid) = txid.filter(|&txid| !punishes(txid)) else { continue };
+            if !reorgs_t.iter().any(|&t| at.t <= t && stays_since(t)) {
+                let cause = format_args!("no penalty {txid} spends from its commitment on chain");
+                found.add(Kind::ChainDisagrees, close, cause);
+            }
         }
     }
 }
 
-/// Each output is taken as it is counted, so that no two balances rest on the same one.
-fn check_holdings(balance: &Balance, facts: &mut Facts, found: &mut Violations) {
-    let name = format_args!("phone {}", balance.phone);
-    let mut take = |outpoint: OutPoint| facts.outputs.remove(&outpoint).flatten();
-    if let Some(funding) = balance.funding.filter(|_| balance.channel > 0)
-        && take(funding).is_none_or(|capacity| capacity < balance.channel)
-    {
-        let channel = balance.channel;
-        let cause = format_args!("funding {funding} is not its own unspent {channel} or more");
-        found.add(Kind::ChainDisagrees, name, cause);
+/// Only a restored phone summons its relay, and the relay answers with a commitment.
+fn check_summonses(record: &Record, ledger: &Ledger, found: &mut Violations) {
+    for exit in ledger.all().filter(|it| is_exit(&it.tx)) {
+        found.add(
+            Kind::ChainDisagrees,
+            exit.txid,
+            "an exit: a relay has left a summons unanswered",
+        );
     }
-    let Some(coins) = &balance.coins else { return };
-    let mut total = 0;
-    for &coin in coins {
-        let Some(amount) = take(coin) else {
-            let cause = format_args!("coin {coin} is missing, spent or counted twice");
-            return found.add(Kind::ChainDisagrees, name, cause);
+    let closers = record.closers();
+    for summons in ledger.all().filter(|it| is_summons(&it.tx)) {
+        let funding = OutPoint::new(summons.tx.input[0].previous_output.txid, 0);
+        let Some(answer) = ledger.spender(funding).filter(|it| is_commitment(&it.tx)) else {
+            found.add(Kind::ChainDisagrees, summons.txid, "a summons that no commitment answers");
+            continue;
         };
-        total += u128::from(amount);
-    }
-    if total != u128::from(balance.onchain) {
-        let cause = format_args!("its coins are worth {total}, not {}", balance.onchain);
-        found.add(Kind::ChainDisagrees, name, cause);
+        let Some(&Some(phone)) = closers.get(&answer.txid) else { continue };
+        let height =
+            RunHeight::from(summons.height) - RunHeight::from(record.base_height.unwrap_or(0));
+        if !record.phones[&phone].was_restored(..record.clock.first_seen_t(height + 1)) {
+            let cause = format_args!("phone {phone} summoned its relay, and was not restored");
+            found.add(Kind::WrongClose, summons.txid, cause);
+        }
     }
 }

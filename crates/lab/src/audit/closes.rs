@@ -49,23 +49,43 @@ fn check_penalty(
     counts: &mut Counts,
     found: &mut Violations,
 ) {
-    let height = published.at.height;
-    let penalties = record.penalized.get(close).into_iter().flatten();
-    let first = penalties.map(|penalty| penalty.at.height - height).filter(|&wait| wait >= 0).min();
-    if let Some(blocks) = first {
+    if let Some(blocks) = blocks_to_penalty(record, close, published) {
         counts.penalized += 1;
         counts.slowest_penalty_blocks = counts.slowest_penalty_blocks.max(blocks);
         if blocks <= RunHeight::from(record.world.penalty_window) {
             return;
         }
     }
-    let faults = &record.faults;
+    blame_guard(record, close, published, found);
+}
+
+/// By the history.
+pub fn blocks_to_penalty(
+    record: &Record,
+    close: &CloseId,
+    published: &Published,
+) -> Option<RunHeight> {
+    let penalties = record.penalized.get(close).into_iter().flatten();
+    penalties.map(|it| it.at.height - published.at.height).filter(|&wait| wait >= 0).min()
+}
+
+/// For a breach with no penalty within its window.
+pub fn blame_guard(
+    record: &Record,
+    close: &CloseId,
+    published: &Published,
+    found: &mut Violations,
+) {
+    let (faults, height) = (&record.faults, published.at.height);
     let guard = match (close.phone, published.by) {
-        (Some(phone), Publisher::Relay) => {
-            let mut towers = record.acks.get(&(phone, close.state)).into_iter().flatten();
-            let tower = towers.find(|&&tower| faults.tower_could_punish(tower, height));
-            tower.map(ToString::to_string)
-        }
+        (Some(phone), Publisher::Relay) => match record.acks.get(&(phone, close.state)) {
+            Some(towers) => {
+                let tower = towers.iter().find(|&&tower| faults.tower_could_punish(tower, height));
+                tower.map(ToString::to_string)
+            }
+            // A thief takes only acknowledged states, so missing lines excuse nothing.
+            None => Some("its towers".into()),
+        },
         (Some(phone), Publisher::Phone) => {
             let relay = record.relay_at(phone, published.at.t);
             faults.relay_could_punish(relay, height).then(|| relay.to_string())

@@ -4,10 +4,14 @@ mod balances;
 mod chain;
 mod closes;
 mod faults;
+mod holdings;
+mod ledger;
+mod news;
 mod payments;
 mod record;
 mod sales;
 mod spells;
+mod thefts;
 mod time;
 mod usage;
 mod violations;
@@ -77,6 +81,7 @@ impl Audit {
         let (mut counts, mut found) = Default::default();
         let record = Record::read(script, history, &mut found)?;
         payments::check(&record, &mut counts, &mut found);
+        news::check(&record, &mut found);
         sales::check(&record, &mut found);
         closes::check(&record, &mut counts, &mut found);
         balances::check(&record, &mut found);
@@ -88,9 +93,13 @@ impl Audit {
         mut self,
         blocks: impl IntoIterator<Item = anyhow::Result<Block>>,
     ) -> anyhow::Result<Self> {
-        let mut meter = usage::Meter::new(&self.record.world, self.record.base_height.unwrap_or(0));
+        let base_height = self.record.base_height.unwrap_or(0);
+        let mut meter = usage::Meter::new(&self.record.world, base_height);
         let blocks = blocks.into_iter().inspect(|block| block.iter().for_each(|it| meter.read(it)));
-        chain::check(&self.record, blocks, &mut self.found)?;
+        let mut ledger = ledger::Ledger::read(blocks, base_height)?;
+        chain::check(&self.record, &ledger, &mut self.found);
+        thefts::check(&self.record, &ledger, &mut self.found);
+        holdings::check(&self.record, &mut ledger, &mut self.found);
         (self.chain_checked, self.chain_use) = (true, meter.used);
         Ok(self)
     }

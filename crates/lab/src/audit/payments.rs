@@ -36,8 +36,8 @@ fn check_outcome(payment: &Payment, found: &mut Violations) {
         (None, None) => add(Kind::NoOutcome, "never saved or rejected"),
         (None, Some(_)) => add(Kind::SavedThenLost, "saved, but neither delivered nor refunded"),
         (Some(Outcome::Rejected), Some(_)) => add(Kind::SavedThenLost, "saved, but rejected"),
-        (Some(Outcome::Delivered { .. }), None) => {
-            add(Kind::BadHistory, "delivered with no `saved` line to give its fee and expiry");
+        (Some(Outcome::Delivered { .. } | Outcome::Refunded { .. }), None) => {
+            add(Kind::BadHistory, "decided with no `saved` line to give its fee and expiry");
         }
         _ => {}
     }
@@ -58,11 +58,19 @@ fn check_outcome(payment: &Payment, found: &mut Violations) {
 
 /// Only a penalty leaves a restored payer with its money and no proof of a refund.
 fn check_unproved(record: &Record, payment: &Payment, found: &mut Violations) {
-    let is_restored = record.phones[&payment.from].restored_t > Some(payment.tap_t);
+    let is_restored = record.phones[&payment.from].was_restored(payment.tap_t + 1..);
+    // Its hold is in the channel that was open at the tap, or else in the next.
+    let was_closing = closing_t(record, payment.from, payment) <= payment.tap_t;
+    let mut reopenings_t =
+        Vec::from_iter(record.gaps_since(payment.from, payment.tap_t).map(|it| it.until_t));
+    reopenings_t.sort_unstable();
+    reopenings_t.dedup();
+    let replaced_t = reopenings_t.get(usize::from(was_closing)).copied().unwrap_or(NEVER.t);
     let is_robbed = record.published.iter().any(|((close, _), it)| {
         close.phone == Some(payment.from)
             && (it.by, it.revoked) == (Publisher::Relay, true)
             && it.at.t > payment.tap_t
+            && record.clock.time_until(it.at.height - 1, record.world.block_ms) < replaced_t
     });
     if is_restored && is_robbed {
         found.add(Kind::Shortfall, payment, "elsewhere, after a restore and a breach");
@@ -108,7 +116,7 @@ fn check_deadlines(record: &Record, payment: &Payment, saved: &Saved, found: &mu
 }
 
 /// When the channel that the phone had at the payment's tap began to close.
-fn closing_t(record: &Record, phone: Phone, payment: &Payment) -> Millis {
+pub fn closing_t(record: &Record, phone: Phone, payment: &Payment) -> Millis {
     record.gaps_since(phone, payment.tap_t).map(|gap| gap.from_t).min().unwrap_or(NEVER.t)
 }
 

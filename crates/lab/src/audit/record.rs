@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::io::BufRead;
+use std::ops::RangeBounds;
 
 use anyhow::Context;
 use bitcoin::Txid;
@@ -11,7 +12,7 @@ use tallyfern_wire::{Amount, Height, RelayId, StateNumber, TowerId};
 use super::faults::Faults;
 use super::sales::Sales;
 use super::spells::{self, Gap, Spells};
-use super::time::{Clock, Coverage, Edge, Moment};
+use super::time::{Clock, Coverage, Edge, Moment, NEVER};
 use super::{Kind, Violations};
 use crate::history::{self, Balance, Channel, Event, Fault, FaultOp, Publisher};
 use crate::script::{self, Link, Millis, Node, PaymentId, Phone, RunHeight, World};
@@ -36,6 +37,8 @@ pub struct Payment {
     pub saved: Option<Saved>,
     pub received_t: Option<Millis>,
     pub outcome: Option<Outcome>,
+    /// When its payer was shown that.
+    pub outcome_t: Millis,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,11 +82,20 @@ pub struct PhoneRecord {
     spells: Option<Box<Spells>>,
     pub cheated: bool,
     pub restarts_t: Vec<Millis>,
-    /// Its last restart from its words alone.
-    pub restored_t: Option<Millis>,
+    /// Those from its words alone.
+    restores_t: Vec<Millis>,
     /// Each change of its wakes' link, which starts as the world's.
     links_from_t: Vec<(Millis, Link)>,
 }
+
+impl PhoneRecord {
+    pub fn was_restored(&self, within: impl RangeBounds<Millis>) -> bool {
+        self.restores_t.iter().any(|t| within.contains(t))
+    }
+}
+
+/// For each commitment, the phone whose channel it closes. A trunk has none.
+pub type Closers = HashMap<Txid, Option<Phone>>;
 
 /// A commitment. Ordered, so that findings come in the same order every time.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -216,6 +228,10 @@ impl Record {
         from.take_while(move |((other, _), _)| other == close).map(|(_, published)| published)
     }
 
+    pub fn closers(&self) -> Closers {
+        self.published.keys().filter_map(|(close, txid)| Some(((*txid)?, close.phone))).collect()
+    }
+
     /// In order of phone.
     pub fn sorted_phones(&self) -> Vec<(Phone, &PhoneRecord)> {
         let mut phones: Vec<_> = self.phones.iter().map(|(&phone, seen)| (phone, seen)).collect();
@@ -272,6 +288,7 @@ impl Record {
                     saved: None,
                     received_t: None,
                     outcome: None,
+                    outcome_t: NEVER.t,
                 });
             }
             Sale(sale) => _ = self.sales.scripted.insert(sale.id, sale),
@@ -282,7 +299,7 @@ impl Record {
             Restart { phone, disk } => {
                 let phone = self.phone(phone);
                 phone.restarts_t.push(t);
-                phone.restored_t = (disk == script::Disk::Empty).then_some(t).or(phone.restored_t);
+                phone.restores_t.extend((disk == script::Disk::Empty).then_some(t));
             }
             Close { phone } => self.spells(phone).closes.push(spells::Close::Scripted(t)),
             Cheat { phone } => {
@@ -310,7 +327,7 @@ impl Record {
                 if self.rejections.len() < MAX_REASONS || self.rejections.contains_key(&reason) {
                     *self.rejections.entry(reason).or_default() += 1;
                 }
-                self.add_outcome(id, Outcome::Rejected, found);
+                self.add_outcome(id, (at.t, Outcome::Rejected), found);
             }
             Event::Saved { id, expiry, cutoff, fee } => {
                 let saved = Saved { t: at.t, fee, expiry: narrow(expiry), cutoff: narrow(cutoff) };
@@ -321,13 +338,17 @@ impl Record {
                 self.add_received(id, (phone, amount), at.t, found);
             }
             Event::Delivered { id, decided } => {
-                self.add_outcome(id, Outcome::Delivered { decided: narrow(decided) }, found);
+                self.add_outcome(
+                    id,
+                    (at.t, Outcome::Delivered { decided: narrow(decided) }),
+                    found,
+                );
             }
             Event::Refunded { id, decided } => {
                 self.refunds.insert(id, (at.t, decided));
-                self.add_outcome(id, Outcome::Refunded { decided: narrow(decided) }, found);
+                self.add_outcome(id, (at.t, Outcome::Refunded { decided: narrow(decided) }), found);
             }
-            Event::Elsewhere { id } => self.add_outcome(id, Outcome::Elsewhere, found),
+            Event::Elsewhere { id } => self.add_outcome(id, (at.t, Outcome::Elsewhere), found),
             Event::TowerAck { phone, state, tower } => {
                 self.acks.entry((phone, state)).or_default().push(tower);
             }
@@ -381,13 +402,17 @@ impl Record {
         self.payments.get_mut(at?)
     }
 
-    /// A wallet may say `saved` again after a restart, but not with other terms.
+    /// A wallet may say `saved` again after a restore, but not with other terms.
     fn add_saved(&mut self, id: PaymentId, saved: Saved, found: &mut Violations) {
         let Some(payment) = self.payment(id, found) else { return };
-        let known = payment.saved.get_or_insert(saved);
-        known.t = known.t.min(saved.t);
-        if *known != (Saved { t: known.t, ..saved }) {
-            found.add(Kind::BadHistory, payment, "saved twice, with different terms");
+        let Some(known) = payment.saved.replace(saved) else { return };
+        let (payer, between) = (payment.from, known.t.min(saved.t)..known.t.max(saved.t));
+        payment.saved = Some(Saved { t: between.start, ..known });
+        let name = format_args!("payment {id}");
+        if known != (Saved { t: known.t, ..saved }) {
+            found.add(Kind::BadHistory, name, "saved twice, with different terms");
+        } else if !self.phones[&payer].was_restored(between) {
+            found.add(Kind::BadHistory, name, "saved twice, with no restore in between");
         }
     }
 
@@ -409,13 +434,18 @@ impl Record {
         }
     }
 
-    fn add_outcome(&mut self, id: PaymentId, outcome: Outcome, found: &mut Violations) {
+    fn add_outcome(
+        &mut self,
+        id: PaymentId,
+        (t, outcome): (Millis, Outcome),
+        found: &mut Violations,
+    ) {
         let Some(payment) = self.payment(id, found) else { return };
         match payment.outcome {
             Some(first) => {
                 found.add(Kind::TwoOutcomes, payment, format_args!("{first} and {outcome}"));
             }
-            None => payment.outcome = Some(outcome),
+            None => (payment.outcome, payment.outcome_t) = (Some(outcome), t),
         }
     }
 }

@@ -83,6 +83,11 @@ impl Clock {
         (*first, *last) = (at.t.min(*first), at.t.max(*last));
     }
 
+    /// A time by which the chain surely had `height`.
+    pub fn first_seen_t(&self, height: RunHeight) -> Millis {
+        self.0.range(height..).next().map_or(NEVER.t, |(_, &(first_t, _))| first_t)
+    }
+
     /// Until when the chain was at `height` or below. Between lines it errs on the early side, as
     /// the chain may have stopped or sped up.
     pub fn time_until(&self, height: RunHeight, block_ms: u64) -> Millis {

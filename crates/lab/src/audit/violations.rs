@@ -23,8 +23,12 @@ pub enum Kind {
     DeliveredPastCutoff,
     RefundedEarly,
     Missed,
+    PayerNotTold,
     Unpunished,
-    /// A revoked state that nobody was told to publish, or a penalty on an honest close.
+    /// A breach was penalized, and its victim did not get the money.
+    ThiefPaid,
+    /// A revoked state that nobody was told to publish, a penalty on an honest close, or a summons
+    /// with no restore.
     WrongClose,
     WrongBalance,
     ChainDisagrees,

@@ -41,7 +41,7 @@ fn one_acknowledging_tower_that_runs_in_the_window_is_enough() {
     unpunished().outage(&both, 150.0, 210.0).finds(&[Unpunished]);
     unpunished().outage(&["tower-3"], 90.0, 210.0).finds(&[Unpunished]);
     let ack = || json!({"ev": "tower_ack"});
-    unpunished().without(ack()).without(ack()).finds(&[]);
+    unpunished().without(ack()).without(ack()).finds(&[Unpunished]);
 }
 
 #[test]

@@ -38,6 +38,10 @@ fn only_a_restore_and_a_breach_together_leave_a_payment_elsewhere() {
     assert!(is_lost(robbed().scripted(restart("kept"))));
     assert!(!is_lost(robbed().scripted(restart("empty"))));
     assert!(robbed().scripted(restart("empty")).audit().found.kinds().contains(&Shortfall));
+    let of_later_channel = (unproved().with(at(80.0, breach.clone())).scripted(restart("empty")))
+        .scripted(json!({"t": 5000, "op": "close", "phone": 0}))
+        .with(at(20.0, json!({"ev": "opened", "phone": 0, "relay": 0})));
+    assert!(is_lost(of_later_channel));
     let paid = Run::clean().edit(json!({"ev": "delivered"}), json!({"ev": "elsewhere"}));
     assert!(paid.audit().found.kinds().contains(&ReceivedNotDelivered));
 }
@@ -158,7 +162,10 @@ fn thirty_seconds_of_coverage_before_the_cutoff_get_a_payee_paid() {
     paid_at(40.0).finds(&[]);
     paid_at(40.1).finds(&[Missed]);
     paid_at(69.0).edit(json!({"ev": "saved"}), json!({"cutoff": 18, "expiry": 48})).finds(&[]);
-    paid_at(69.0).edit(json!({"ev": "saved"}), at(45.0, json!({}))).finds(&[]);
+    let payer = |ev| json!({"ev": ev, "phone": 0});
+    let saved_later =
+        paid_at(69.0).with(at(44.0, payer("online"))).with(at(46.0, payer("offline")));
+    saved_later.edit(json!({"ev": "saved"}), at(45.0, json!({}))).finds(&[]);
     let blink = |ev| at(39.0, json!({"ev": ev, "phone": 1}));
     paid_at(68.0).with(blink("offline")).with(blink("online")).finds(&[]);
 }
@@ -224,9 +231,57 @@ fn a_history_that_does_not_fit_its_script_fails() {
     Run::clean().with(balance(4, 1000)).finds(&[BadHistory]);
     Run::clean().repeat(json!({"ev": "balance"})).finds(&[BadHistory]);
     Run::clean().without(json!({"ev": "drain"})).finds(&[BadHistory]);
-    let again = Run::clean().repeat(json!({"ev": "saved", "id": 2}));
-    again.finds(&[]);
-    again.edit(json!({"ev": "saved", "id": 2}), json!({"expiry": 43})).finds(&[BadHistory]);
+    Run::clean().without(json!({"ev": "saved", "id": 2})).finds(&[BadHistory]);
+}
+
+#[test]
+fn only_a_restore_in_between_lets_a_wallet_say_saved_again() {
+    let saved = json!({"ev": "saved", "id": 2, "expiry": 42, "cutoff": 12, "fee": 1});
+    let again = |t: i64, disk| {
+        let restart = json!({"t": t, "op": "restart", "phone": 0, "disk": disk});
+        Run::clean().with(at(5.5, saved.clone())).scripted(restart)
+    };
+    again(5000, "empty").finds(&[]);
+    again(5000, "kept").finds(&[BadHistory]);
+    again(5600, "empty").finds(&[BadHistory]);
+    let other_terms =
+        again(5000, "empty").edit(json!({"ev": "saved", "t": 5500}), json!({"fee": 2}));
+    other_terms.finds(&[BadHistory]);
+}
+
+#[test]
+fn a_wallet_has_news_only_with_coverage_and_of_what_has_happened() {
+    let moved = |ev: &str, s| Run::clean().edit(json!({"ev": ev}), at(s, json!({})));
+    for (ev, s) in [("received", 9.0), ("saved", 6.1), ("delivered", 299.0), ("refunded", 5.0)] {
+        moved(ev, s).finds(&[BadHistory]);
+    }
+    let mut tapped_later = Run::clean();
+    tapped_later.script[1..4].iter_mut().for_each(|pay| pay["t"] = json!(4550));
+    tapped_later.finds(&[BadHistory]);
+}
+
+#[test]
+fn a_payer_with_thirty_seconds_of_coverage_hears_its_outcome() {
+    // It has coverage from 100 s to 150 s, long after both payments were decided.
+    let told_at = |s| {
+        let edge = |ev| json!({"ev": ev, "phone": 0});
+        let run = Run::clean().with(at(100.0, edge("online"))).with(at(150.0, edge("offline")));
+        let run = run.edit(json!({"ev": "delivered"}), at(101.0, json!({})));
+        run.edit(json!({"ev": "refunded"}), at(s, json!({})))
+    };
+    told_at(130.0).finds(&[]);
+    told_at(130.1).finds(&[PayerNotTold]);
+    let late = || told_at(301.0);
+    late().finds(&[PayerNotTold]);
+    late().outage(&["relay-0"], 110.0, 115.0).finds(&[Shortfall]);
+    late().outage(&["relay-1"], 110.0, 115.0).finds(&[PayerNotTold]);
+    let restart = |t: i64| json!({"t": t, "op": "restart", "phone": 0});
+    late().scripted(restart(125_000)).finds(&[Shortfall]);
+    late().scripted(restart(110_000)).finds(&[PayerNotTold]);
+    let close = json!({"t": 50_000, "op": "close", "phone": 0});
+    late().scripted(close).finds(&[Shortfall]);
+    let wake = json!({"t": 100_000, "op": "wake", "phone": 0, "rtt_ms": 9000});
+    late().scripted(wake).finds(&[Shortfall]);
 }
 
 #[test]
