@@ -2,7 +2,6 @@
 
 import json
 import signal
-import subprocess
 import time
 from pathlib import Path
 from typing import Any
@@ -71,9 +70,6 @@ def play(rig: Rig, name: str) -> dict[str, Any]:
         notes.append(f"wake to paid took {waits['p50']} ms at p50, and {waits['p99']} ms at p99")
     if report.get("drain_gave_up"):
         notes.append(f"the drain gave up: {report['drain_gave_up']}")
-    if (second := rig.binary.with_name("tallyfern-check")).exists():
-        code = subprocess.run([second, "record", out], capture_output=True).returncode
-        notes[0] += f"; tallyfern-check exits with {code}"
     return {
         "script": script,
         "history": read_lines(out / "history.jsonl"),

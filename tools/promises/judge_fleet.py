@@ -12,6 +12,10 @@ from verdict import Verdict
 Line = dict[str, Any]
 Span = tuple[float, float, str]
 LIMIT_MS, RECOVERY_MS = 30_000, 10_000
+LAG_MS, SKEW_MS = (
+    5000,
+    100,
+)  # A later event makes it another script. Each process has its own clock.
 # From the cutoff to the expiry, and from the cutoff to a draft's deadline.
 MARGINS = {"short": (30, 8), "long": (1200, 25)}
 OVERTIME = {"short": 0, "long": 30}  # From there to the payee's deadline.
@@ -156,6 +160,26 @@ class FleetJudge:
         lost = [op for op in self.of_phone[phone, "restart"] if op.get("disk") == "empty"]
         return lost + self.of_phone[phone, "close"] + self.of_phone[phone, "cheat"]
 
+    def were_asked_for(self, phone: int) -> set[str]:
+        """The commitments that a close, a cheat or a restore has caused. Each causes one."""
+        asks, caused = sorted(self.asked_closes(phone), key=lambda op: op["t"]), set()
+
+        def is_for(op: Line, close: Line) -> bool:
+            is_restore = op["op"] == "restart"
+            opened = [e for e in self.of_phone[phone, "opened"] if e["height"] < close["height"]]
+            replaced = min((e["t"] for e in opened if e["t"] > op["t"]), default=math.inf)
+            # A restored phone goes on without a silent relay, which closes once it is back.
+            is_late = is_restore and self.out(self.relays_of(phone) | {"chain"}, op["t"], replaced)
+            is_its_channel = replaced == math.inf or bool(is_late)
+            is_its_side = close["by"] == "relay" or not is_restore
+            return op["t"] <= close["t"] and is_its_channel and is_its_side
+
+        for close in {e["txid"]: e for e in self.of_phone[phone, "published"]}.values():
+            if ask := next((op for op in asks if is_for(op, close)), None):
+                asks.remove(ask)
+                caused.add(close["txid"])
+        return caused
+
     def closing(self, phone: int, why: str) -> list[Span]:
         starts = [op["t"] for op in self.asked_closes(phone) if op["op"] != "cheat"]
         # A fleet that runs late writes the line long after its block.
@@ -207,6 +231,7 @@ class FleetJudge:
                 excuse,
             )
         self.verdict.check("P24", not self.crashes, "a node died by itself", str(self.crashes))
+        self.check_coverage()
         self.check_closes()
         self.check_money()
         counts = ", ".join(
@@ -217,6 +242,19 @@ class FleetJudge:
             f"{self.world['phones']} phones, {len(self.pays)} payments; {counts}; "
             f"{self.early_refunds} refunded early, at a close"
         )
+
+    def check_coverage(self) -> None:
+        """Each wake and sleep of the script shows in the history, and no other wake does."""
+        for phone in {phone for phone, kind in self.of_phone if kind in ("wake", "online")}:
+            stays = [(w["start"], w["end"]) for w in self.wakes[phone]]
+            wakes = [op["t"] for op in self.of_phone[phone, "wake"]]
+            sleeps = [op["t"] for op in self.of_phone[phone, "sleep"]]
+            missed = [t for t in wakes if not any(a <= t + LAG_MS and b >= t for a, b in stays)]
+            missed += [t for t in sleeps if any(a < t and b > t + LAG_MS for a, b in stays)]
+            own = [a for a, _ in stays if not any(-SKEW_MS <= a - t <= LAG_MS for t in wakes)]
+            missed += [t for t in own if t < self.drain]
+            story = f"phone {phone} at {missed[:3]} ms"
+            self.verdict.check("P0", not missed, "coverage is not as scripted", story)
 
     def check_outcome(self, pay: Line, told: dict[str, list[Line]], story: str) -> None:
         v, ends = self.verdict, told["delivered"] + told["refunded"] + told["rejected"]
@@ -717,7 +755,7 @@ class FleetJudge:
                 was_out = self.out(set(self.outages), end=e["t"])
                 is_due = self.states(e, "a trunk lock is about to") and self.has_due_trunk_lock(e)
                 v.check("P8", was_out and is_due, "a close with no cause", story)
-            elif not any(op["t"] <= e["t"] for op in self.asked_closes(phone)):
+            elif e["txid"] not in self.were_asked_for(phone):
                 outputs = txs.get(e["txid"], {}).get("outputs", [])
                 excuse = (
                     "a reorg took its top-up's coin"

@@ -23,6 +23,7 @@ Lie = tuple[
     str, str, str, Callable[[Record], object]
 ]  # The part, the promise, the finding, and how to plant it.
 
+UNSCRIPTED = "coverage is not as scripted"
 TRIALS = {
     "replaced": replaced.TRIALS,
     "restores": trials_restores.TRIALS,
@@ -131,6 +132,24 @@ def close_channels(r: Record, count: int) -> None:
             revoked=False,
             txid=f"planted{n}",
         )
+
+
+def close_again(r: Record, op: str, blocks: int) -> None:
+    """So long after the channel that followed a close or a restore has opened."""
+    opened = event(r, "opened", phone=pick(r["script"], op=op)["phone"])
+    later = {"t": opened["t"] + 2000 * blocks, "height": opened["height"] + blocks}
+    add(r, event(r, "published", phone=opened["phone"]), txid="planted", **later)
+
+
+def close_for_a_restore(r: Record) -> None:
+    phone = pick(r["script"], op="restart", disk="empty")["phone"]
+    for e in r["history"]:
+        if e["ev"] == "published" and e.get("phone") == phone:
+            e["by"] = "phone"
+
+
+def stay_awake(r: Record) -> None:
+    r["history"] = [e for e in r["history"] if e["ev"] != "offline"]
 
 
 def close_early(r: Record) -> None:
@@ -409,6 +428,13 @@ LIES: list[Lie] = [
     ("cutoff", "P6", "paid twice or stranded after a replay", repeat_after_replay),
     ("breach", "P7", "unpunished in a mass breach", drop_penalties),
     ("cutoff", "P8", "a close with no cause", lambda r: close_channels(r, 1)),
+    ("cutoff", "P8", "a close with no cause", lambda r: close_again(r, "close", 5)),
+    ("cutoff", "P8", "a close with no cause", lambda r: close_again(r, "restart", 5)),
+    ("cutoff", "P8", "a close with no cause", lambda r: close_again(r, "restart", -1)),
+    ("cutoff", "P8", "a close with no cause", close_for_a_restore),
+    ("cutoff", "P0", UNSCRIPTED, stay_awake),
+    ("cutoff", "P0", UNSCRIPTED, lambda r: r["history"].remove(event(r, "online"))),
+    ("cutoff", "P0", UNSCRIPTED, lambda r: r["script"].remove(pick(r["script"], op="wake"))),
     ("stalls", "P8", "a close with no cause", close_early),
     ("stalls", "P8", "a close with no cause", close_with_no_lock),
     ("stalls", "P8", "a close with no cause", close_on_a_paid_payee),

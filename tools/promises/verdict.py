@@ -4,6 +4,7 @@ import collections
 from dataclasses import dataclass, field
 
 PROMISES = {
+    "P0": "a fleet plays its script, within 5 s",
     "P1": "one outcome: delivered once, or refunded by the expiry",
     "P2": "what a relay has acknowledged survives",
     "P3": "paid within 30 s; refused past the cutoff",
