@@ -10,9 +10,11 @@ import chain
 import scripts
 import scripts_overload
 import scripts_stores
+import scripts_takeovers
 from cluster import Node, Rig, own_subnet, send
 
 SCRIPTS = scripts.SCRIPTS | scripts_stores.SCRIPTS | scripts_overload.SCRIPTS
+SCRIPTS |= scripts_takeovers.SCRIPTS
 REPROS = {path.stem: path for path in sorted(Path(__file__).parent.glob("repro/*.jsonl"))}
 
 

@@ -131,7 +131,9 @@ def squeeze(trouble: Trouble, headroom: float) -> dict[int, Packets]:
     return counts
 
 
-def judge(lines: list[dict[str, Any]], out: Path, counts: dict[int, Packets], relief_s: int) -> bool:
+def judge(
+    lines: list[dict[str, Any]], out: Path, counts: dict[int, Packets], relief_s: int
+) -> bool:
     # A run that breaks down leaves its history in shares.
     parts = [out / "history.jsonl", *out.glob("shares/*.jsonl")]
     events = (json.loads(line) for part in parts for line in part.read_text().splitlines())

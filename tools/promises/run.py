@@ -48,6 +48,7 @@ WAVES = [
     ["wallets", "operator", "rotation", "business", "market", "slow", "breach", "deposed"],
     list(ORDEALS),
     ["blanks", "blank-thief", "payday", "many-holds", "four-sites", "empty-towers"],
+    ["idle-crowd", "stale-leader"],
     ["overload"],
     ["overloaded-site"],
     ["leader-chain", "leader-peer", "leader-towers", "letters", "reveals", "thief", "requests"],
