@@ -47,3 +47,22 @@ And in one plot of 40, a villain's wallet had missed its puppet's states, and re
 ## How long a relay can keep a phone from help
 
 Phones now ask less often in an outage, so a relay might fake one. `cheats::silences` times eight ways of lying, after a calm and after 400 s with no towers or no chain.
+
+| seconds, at worst | 52e9eb8c | with phones that wait |
+| --- | --- | --- |
+| Until an owed record goes to the towers directly | 5.3 | 5.3 |
+| The same, after the towers' return | 6.5 | 6.5 |
+| Until a phone that wakes sees a hidden close, even with no towers | 20.3 | 20.3 |
+| The same for one that was awake all along | 240 | 240 |
+
+## What the reviews of the last changes found
+
+Keeping waiting phones from the towers broke promise 3 in two ways, which its own tests had missed. Both were shown on real processes, and then mended.
+
+| case | before | with the change | mended |
+| --- | --- | --- | --- |
+| UDP has become blocked. Of 20 payees with five wakes of 3 s, those that are paid | 20 | 0 | UDPFIX |
+| A relay is cut off from all towers, and phones are not. Of 300 payees, those that are paid within 30 s | 300 | 60 | CUTFIX |
+
+The other changes held. In the part `stale-leader` a relay has two leaders for 10 s. In `idle-crowd` no idle payee waited over 5.1 s across an election.
+A payroll of 9,000 rows was killed five times, and paid each row once. The registrar's mark stood 300 power cuts, once the rig no longer let a renamed file lose both its names, which no journaled file system does.
