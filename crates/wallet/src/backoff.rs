@@ -2,8 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use crate::timing::IDLE_SILENCE_MS;
-
 #[derive(Clone, Copy)]
 pub(crate) struct Backoff {
     first_ms: u64,
@@ -29,12 +27,6 @@ impl Backoff {
 /// From half of `ms` to all of it, so that phones which have failed together part.
 pub(crate) fn spread_ms(ms: u64, lot: u8) -> u64 {
     ms / 2 + ms * u64::from(lot) / 512
-}
-
-/// It differs between phones, as all of a server's lose it together.
-pub(crate) fn idle_silence_ms(lot: u8) -> u64 {
-    let (least_ms, most_ms) = IDLE_SILENCE_MS;
-    least_ms + (most_ms - least_ms) * u64::from(lot) / 256
 }
 
 /// The servers that have failed, each with its own pause.

@@ -71,8 +71,11 @@ pub(crate) const SLOW_DIAL_MS: u64 = 6000;
 pub(crate) const GLANCE_MS: (u64, u64) = (200, 800);
 /// What such a wake stores as its wait, if nothing else has. After any wait the next wake asks at once.
 pub(crate) const SILENT_WAKE_MS: u64 = 1;
-/// An idle phone adds a time within these bounds to its relay's silence, before it troubles other servers.
-pub(crate) const IDLE_SILENCE_MS: (u64, u64) = (60_000, 300_000);
+/// What an idle phone adds to a server's silence, before it troubles others: from one to five minutes.
+/// It differs by `lot`, as all of a server's phones lose it together.
+pub(crate) fn idle_silence_ms(lot: u8) -> u64 {
+    60_000 + 240_000 * u64::from(lot) / 256
+}
 /// The pause after a round's last call doubles within these bounds.
 pub(crate) const LOOKUP_BACKOFF: Backoff = Backoff::between(10_000, 80_000);
 /// What that pause gains when a tower has said that there is no later directory.

@@ -8,12 +8,11 @@ use tallyfern_wire::directory::{RelayStatus, SignedDirectory};
 use tallyfern_wire::phone::{Hello, ToPhone};
 use tallyfern_wire::{Height, codec, frame};
 
-use crate::backoff::idle_silence_ms;
 use crate::borrows::FindDirectoryHandler;
 use crate::io::{LinkId, Output};
 use crate::parts::relays::directory_lookup::Source;
 use crate::records::home::Home;
-use crate::timing::{GLANCE_MS, SILENCE_MS, SILENT_WAKE_MS, SLOW_DIAL_MS};
+use crate::timing::{GLANCE_MS, SILENCE_MS, SILENT_WAKE_MS, SLOW_DIAL_MS, idle_silence_ms};
 
 /// A claim with more left ends in time on any link.
 const NEAR_BLOCKS: Height = 30;

@@ -5,12 +5,12 @@ mod sending;
 use tallyfern_wire::GroupId;
 use tallyfern_wire::phone::Question;
 
-use crate::backoff::idle_silence_ms;
 use crate::borrows::ConsultTowersHandler;
 use crate::parts::towers::heights::Heights;
 use crate::parts::towers::requests::Wait;
 use crate::parts::towers::route::TRIES_LEFT;
 use crate::records::home::Home;
+use crate::timing::idle_silence_ms;
 
 impl ConsultTowersHandler<'_> {
     /// The question that rides on the hello.
