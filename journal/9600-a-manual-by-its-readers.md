@@ -44,8 +44,8 @@ Names in the code, on the wire and in configs are unchanged, and the glossary po
 
 - A relay's funds: the formulas for a top-up's extra, for room ahead of need, for a new trunk's size and cap, for retiring trunks, for a peer's share of letters, for when a relay counts as short, and for splitting coins. Also which of its peers' notes a withdrawal counts.
 - Towers: growth in a reserve's second half, when grants are sent again and which are kept for splices, the salvage's 1,024 channels, and how questions to the chain are shared.
-- The diary: when pages are cut, the short page, the pauses between calls, and the repeats of deliveries. The beat's 14 and 28 ms, and the 1.8 s for a late lock, went too.
-- Lists that a program prints: the calls' names in Rust, the bindings and HTTP, `ChainClient`'s calls, each scenario's targets, a replica's errors, and some metrics.
+- The diary: when pages are cut, the short page, the pauses between calls, and the repeats of deliveries. The beat's 14 and 28 ms, the 1.8 s for a late lock, a long hello's spare copies, and the pace of recovering from a jam went too.
+- Lists that a program prints: the calls' names in Rust, the bindings and HTTP, `ChainClient`'s calls, each scenario's targets, a replica's errors, and some metrics and keys of a run's report.
 
 **Limits.** No loss was dropped. Entries with one cause were merged, some name fewer tests, and what was tried is now a link to this journal. The limits of 0.7.0's own programs went, as they can no longer connect.
 
