@@ -61,8 +61,8 @@ Keeping waiting phones from the towers broke promise 3 in two ways, which its ow
 
 | case | before | with the change | mended |
 | --- | --- | --- | --- |
-| UDP has become blocked. Of 20 payees with five wakes of 3 s, those that are paid | 20 | 0 | UDPFIX |
-| A relay is cut off from all towers, and phones are not. Of 300 payees, those that are paid within 30 s | 300 | 60 | CUTFIX |
+| UDP has become blocked. Of 20 payees with five wakes of 3 s, those that are paid | 20 | 0 | 20, in their second wake |
+| A relay is cut off from all towers, and phones are not. Of 300 payees, those that are paid within 30 s | 300 | 60 | 300, in a median of 15.5 s where it was 2.3 |
 
 The other changes held. In the part `stale-leader` a relay has two leaders for 10 s. In `idle-crowd` no idle payee waited over 5.1 s across an election.
 A payroll of 9,000 rows was killed five times, and paid each row once. The registrar's mark stood 300 power cuts, once the rig no longer let a renamed file lose both its names, which no journaled file system does.
