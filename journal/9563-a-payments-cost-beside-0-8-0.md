@@ -15,7 +15,7 @@ The host was busy in the first two storms.
 | `steady`, seeds 24448, 12766 and 20466 | 4,738; 4,868; 4,723 | 4,059; 4,116; 4,045 | 3,599; 3,610; 3,551 | |
 | over 0.8.0's | | 0.86; 0.85; 0.86 | **0.76; 0.74; 0.75** | 0.6 |
 
-The median from wake to paid was 1.07 to 1.14 s in the storm, where 0.8.0 had 1.43 to 1.50. When steady it was 1.00 to 1.02 s, against 1.33 to 1.36. 0.8.0 was not built by a profile, so the release column is the like for like.
+The median from wake to paid was 1.05 to 1.14 s in the storm, where 0.8.0 had 1.43 to 1.50. When steady it was 1.00 to 1.02 s, against 1.33 to 1.36. 0.8.0 was not built by a profile, so the release column is the like for like.
 
 A build by profile with one codegen unit was tried beside these. Its counting build took 8 minutes in place of 4, and it was stopped after 13, so its gain is not known.
 
