@@ -28,7 +28,7 @@ The first is `generate --seed 95803 --phones 400000 --relays 1 --towers 4 --rate
 It has no trunk. Its leader paid 1,300 a second on 1.7 cores, with its logic 52% busy. When that leader was killed under 40,000 awake phones, its successor took 2.9 cores, and waits were near normal after 9 s.
 
 The second had 117,000 phones awake, and they took about half of the 12 cores. A leader got 2 cores, and the other's queue at the door grew from the storm's first seconds.
-Trunks then took 500 ms, and a fifth of the batches missed the short way, which adds to the work. So that run shows what starved leaders do, and not what a leader can do.
+Trunks then took 500 ms, and a fifth of the batches missed the short way, which adds to the work. So that run shows what starved leaders do, and not what a leader can do. Two large relays have not run on enough cores.
 
 The logic's profile is flat. Curves take a fifth where they are not shared, the store's filters and blocks a tenth, and finding cached records 6%. Nothing there was changed.
 

@@ -32,6 +32,14 @@ Two tests showed where the first form went too far, and both cases keep their ea
 
 The first try took any flight that timed out with its copies for congestion. That also catches fades: at 7% loss in fades, the p99 of the couriers' simulation rose to 2,085 ms, past its limit of 2,000.
 
+## Gain
+
+52e9eb8c and 6be50fd1 played that script side by side, once, on 12 quiet cores. **Datagrams fell by only 4%,** from 52.0 to 50.0 for a wake, and all of that in small packets. The waits were equal, and both audits clean.
+The guess had been 12%. But phones that have paid keep their pings, and a quiet relay's pong takes two packets and not four.
+
+The rule for copies acts only behind a queue. It is tested in the couriers' simulation, and its gain in a jam was not measured.
+With 3.5% loss, the script of [9580](9580-a-large-relay-and-a-lossy-storm.md) had a p99 of 1,961 ms on 6be50fd1, against 1,948, and 4% fewer packets.
+
 ## Left alone
 
 - A longer wait before a bare acknowledgement would save most on links of frames, but phones and relays of 0.8.0 would take it for a loss.
