@@ -112,10 +112,12 @@ eval "$(printf %s "$2" | sed "s|/opt/tallyfern|$here/$host|g; s|/etc/systemd/sys
 fn installing_gives_a_host_its_nodes_and_takes_away_one_that_has_moved() {
     let shell = Shell::new();
     let hosts = [0, 1, 2, 3].map(|_| own_loopback().to_string());
-    let (host, on_host) = (&hosts[2], |name: &str| shell.path(&hosts[2]).join(name));
     fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
     fs::write(shell.path("remote.sh"), REMOTE_SHELL).unwrap();
     shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
+    let place = shell.place_of("tower-0", &hosts);
+    let (host, other) = (&hosts[place], &hosts[(place + 1) % hosts.len()]);
+    let on_host = |name: &str| shell.path(host).join(name);
     fs::write(shell.path("tallyfern-data/settings.toml"), "[tower]\nmax_disk_mib = 77").unwrap();
     let apply = |names: &str| {
         shell.fails(&format!("deploy apply {names} --ssh 'sh remote.sh'"), 1, "exit status: 9")
@@ -125,7 +127,7 @@ fn installing_gives_a_host_its_nodes_and_takes_away_one_that_has_moved() {
     assert_eq!(tallyfern_tower::Config::read(&config).unwrap().max_disk_mib.unwrap().get(), 77);
     assert_eq!(config.metadata().unwrap().permissions().mode() & 0o777, 0o600);
     assert!(on_host("units/tallyfern-tower-0.service").exists());
-    assert_eq!(files_in(&shell.path(&hosts[0])), [] as [PathBuf; 0]);
+    assert_eq!(files_in(&shell.path(other)), [] as [PathBuf; 0]);
 
     // Units do not name their network, so a second one under another root must leave them alone.
     let unit = fs::read(on_host("units/tallyfern-tower-0.service")).unwrap();

@@ -23,14 +23,18 @@ fn nodes_wait_beside_an_empty_chain_and_pay_once_its_disks_are_back() {
     };
     for (host, disk) in DISKS.into_iter().enumerate() {
         swap(host, disk, "chain-away");
-        swap(host, &format!("root/data/relay-0.{host}"), "relay-away");
+    }
+    let relay_disks = ["relay-0.0", "relay-0.1", "relay-0.2"]
+        .map(|node| (shell.place_of(node, &machines.names), format!("root/data/{node}")));
+    for (host, disk) in &relay_disks {
+        swap(*host, disk, "relay-away");
     }
     fs::rename(shell.path("tallyfern-data/directory.toml"), shell.path("published")).unwrap();
     shell.fails(&Machines::line("start chain"), 1, "this network has run");
 
     // The hosts boot without the chain's disks.
-    for host in 0..3 {
-        swap(host, "relay-away", &format!("root/data/relay-0.{host}"));
+    for (host, disk) in relay_disks {
+        swap(host, "relay-away", &disk);
         machines.each_unit(host, "start");
     }
     eventually(|| {

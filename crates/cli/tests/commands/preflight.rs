@@ -136,9 +136,12 @@ fn a_disk_with_another_services_files_is_refused() {
 #[test]
 fn two_nodes_cannot_share_a_folder() {
     let (shell, hosts) = network("--first-port 0");
-    let data = shell.path(&hosts[2]).join("data");
-    fs::create_dir_all(data.join("tower-2")).unwrap();
-    symlink("tower-2", data.join("relay-0.2")).unwrap();
+    let place = shell.place_of("relay-0.2", &hosts);
+    let mut towers = (0..).map(|number| format!("tower-{number}"));
+    let tower = towers.find(|it| shell.place_of(it, &hosts) == place).unwrap();
+    let data = shell.path(&hosts[place]).join("data");
+    fs::create_dir_all(data.join(&tower)).unwrap();
+    symlink(&tower, data.join("relay-0.2")).unwrap();
     assert_refused(&shell, &hosts, "are one folder");
 
     fs::rename(data.join("relay-0.2"), data.join("no-node")).unwrap();

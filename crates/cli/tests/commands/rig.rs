@@ -138,6 +138,13 @@ impl Shell {
         Directory::read(&self.path("tallyfern-data/directory.toml"), None).unwrap()
     }
 
+    /// The index of the one among `hosts` that the deployment has given `node`.
+    #[track_caller]
+    pub fn place_of(&self, node: &str, hosts: &[String]) -> usize {
+        let config = |host| self.path(&format!("tallyfern-data/hosts/{host}/config/{node}.toml"));
+        hosts.iter().position(|host| config(host).exists()).expect("a host has the node")
+    }
+
     pub fn chain(&self) -> ChainClient {
         ChainClient::new(&self.directory().chain)
     }
