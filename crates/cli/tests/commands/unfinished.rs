@@ -105,7 +105,8 @@ pub fn answer_with(
 #[test]
 fn no_host_is_upgraded_and_no_node_restarted_while_a_replica_of_0_8_0_runs() {
     let machines = Machines::plan("--block-ms 300");
-    let config = format!("tallyfern-data/hosts/{}/config/relay-0.1.toml", machines.names[1]);
+    let host = &machines.names[machines.shell.place_of("relay-0.1", &machines.names)];
+    let config = format!("tallyfern-data/hosts/{host}/config/relay-0.1.toml");
     let admin = tallyfern_relay::Config::read(machines.shell.path(&config)).unwrap().admin;
     answer_as_release("0.8.0", admin.listen);
     for line in [&format!("apply {}", machines.names[0]), "apply", "restart"] {
