@@ -68,7 +68,9 @@ impl Wallet {
             (self.parts.link.effort().urgency(), self.parts.link_history.experience());
         // R19: the first direct tries of an owed record take both ways at once.
         let routing = &self.parts.towers.routing;
+        // A restore waits until each relay has answered or failed, and only TCP fails at once.
         let is_pressed = urgency == Urgency::Deadline
+            || self.is_fetching_backups()
             || (routing.owed_since_ms().is_some() && !routing.is_lost());
         // After a wake in vain the network may block them, and this wake be too short for a late TCP.
         let is_in_doubt = self.parts.directory_lookup.follows_silence();
