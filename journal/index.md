@@ -220,6 +220,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9344](9344-a-lowered-cap-cost-a-payee-two-blocks.md) A lowered cap cost a payee two blocks
 - [9470](9470-a-payday-in-an-outage.md) A payday in an outage
 - [9540](9540-a-merchant-kept-from-the-short-way.md) A merchant kept from the short way
+- [9541](9541-why-saved-has-a-tail.md) Why *saved* has a tail
 - [9610](9610-checking-the-release.md) Checking 0.9.0 before its release
 
 ## Closes and the chain
@@ -786,6 +787,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9191](9191-the-payee-asks-for-time.md) The payee asks for time
 - [9192](9192-a-registrar-that-phones-ask.md) A registrar that phones ask
 - [9440](9440-passes-that-no-phone-carries.md) Passes that no phone carries
+- [9582](9582-a-firm-at-ten-times-its-size.md) A firm at ten times its size
 - [9631](9631-a-pass-is-checked-before-a-payroll.md) A pass is checked before a payroll, and three other answers
 
 ## Trunks and funds
@@ -1020,6 +1022,8 @@ by their words, so one that has several subjects stands under only one of them.
 - [9420](9420-checking-four-replicas.md) Checking four replicas and the towers' late start
 - [9422](9422-receipts-at-full-rate.md) Receipts at full rate
 - [9423](9423-four-replicas-on-real-processes.md) Four replicas, far leaders and late towers on real processes
+- [9501](9501-servers-ahead-of-crowds.md) Servers ahead of crowds
+- [9521](9521-leaders-that-stay-and-go-home.md) Leaders that stay, and go home
 - [9630](9630-what-the-0-9-0-archives-hold.md) What the archives of 0.9.0 hold
 
 ## Links
@@ -1079,6 +1083,10 @@ by their words, so one that has several subjects stands under only one of them.
 - [9380](9380-packets-are-not-the-cost.md) Packets are not what the mesh costs
 - [9400](9400-a-takeover-that-starts-sooner.md) A takeover that starts sooner
 - [9402](9402-a-line-by-waiting-time.md) A line by waiting time did not show a gain
+- [9500](9500-what-a-waiting-phone-costs.md) What a waiting phone costs
+- [9522](9522-hellos-that-a-start-dropped.md) Hellos that a start dropped
+- [9542](9542-a-beat-that-waits-for-commits.md) A beat that waits for commits
+- [9581](9581-what-a-phones-datagrams-are.md) What a phone's datagrams are
 - [9661](9661-the-last-full-size-run.md) The last full-size run of 0.9.0
 
 ## Speed and load
@@ -1129,9 +1137,12 @@ by their words, so one that has several subjects stands under only one of them.
 - [9362](9362-a-beat-that-stays-short.md) A beat that stays short
 - [9363](9363-no-fat-lto-with-a-profile.md) No fat LTO with a profile
 - [9460](9460-where-the-time-goes-at-full-size.md) Where the time goes at full size
+- [9520](9520-what-a-new-leader-is-slow-with.md) What a new leader is slow with
 - [9560](9560-the-servers-build-runs-to-its-end.md) The servers' build runs to its end
 - [9561](9561-what-sharing-costs.md) What a leader's other threads cost
 - [9562](9562-a-flat-profile.md) A flat profile
+- [9563](9563-a-payments-cost-beside-0-8-0.md) A payment's cost beside 0.8.0
+- [9580](9580-a-large-relay-and-a-lossy-storm.md) A large relay, and a storm that loses packets
 - [9660](9660-the-takeover-and-the-brake-at-full-size.md) The takeover and the towers' brake at full size
 
 ## Operating
@@ -1265,6 +1276,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [6005](6005-a-failover-jammed-narrow-links.md) A failover jammed narrow links
 - [6008](6008-the-fuzzer-stopped-at-an-empty-field.md) The fuzzer stopped at an empty field
 - [6703](6703-stricter-judges.md) Stricter judges
+- [9635](9635-one-audit-and-one-judge.md) One audit and one judge
 
 ## Code and docs
 
