@@ -36,7 +36,7 @@ Names in the code, on the wire and in configs are unchanged, and the glossary po
 | The time to collect; its bound; the reminders | `collecting.md` | `stall.md`; `liquidity.md`; `features.md` |
 | `allow-orders` | `diary.md` | `wallet.md` |
 | A node's threads | `links.md` | `architecture.md` |
-| LDK's ratios; a relay's capital | `figures.md`; `liquidity.md` | `comparison.md`; `figures.md` |
+| LDK's ratios, since measured again; a relay's capital | `figures.md`; `liquidity.md` | `comparison.md`; `figures.md` |
 
 ## Cut
 
