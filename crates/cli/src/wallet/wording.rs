@@ -99,8 +99,8 @@ impl Line {
             Self::Closing => write!(f, "The channel is closing, and takes no more payments."),
             Self::Published { height, penalty_window } => write!(
                 f,
-                "The close confirmed in block {height}. Once {penalty_window} more have passed, \
-                 the next syncs bring the money back into the wallet."
+                "The close confirmed in block {height}. Syncs bring the money back into the wallet \
+                 once {penalty_window} more have passed, or sooner if its relay refunds a held payment."
             ),
             Self::Closed => write!(f, "The closed channel has paid out."),
             Self::Trouble { message } => write!(f, "Warning: {}", harmless(message)),
