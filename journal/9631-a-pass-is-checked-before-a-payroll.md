@@ -13,7 +13,8 @@ If that wake fails, or a dry run has no link, only the outbox and the rows count
 A row over the limit for one payment now refuses the batch too. Under `--resend` it is passed over, as an expired order is.
 
 **A finished batch needed the registrar,** as a row's id follows from its payee. The office has the ids, and the history has each one's number and payee, so a repeat takes them from there.
-That holds only if every row was sent and `--resend` is not given: whatever may pay asks the registrar.
+That holds only if every row was sent. `--resend` still asks the registrar. At first it recalled nothing, so one removed number, even of a row that was paid, refused the whole batch.
+Now a number that has left its wallet only bars its own row.
 
 **A suspended wallet's purse** had its reason only in a passing event. The error and the HTTP answer had none, and `pay --from-purse` advised to fill it. `Phone` now checks the pass, and the state machine is as it was.
 

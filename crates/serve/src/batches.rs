@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wallet::phone::{BatchId, Error, Payees, PaymentSummary, Phone, Store};
 use tallyfern_wallet::{Expiry, Order, OrderId, PayError};
 use tallyfern_wire::currency::{Currency, shown};
+use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::request::PaymentRequest;
 use tallyfern_wire::sale::Bill;
 use tallyfern_wire::{Amount, codec};
@@ -293,11 +294,16 @@ fn obstacle(
     phone: &Phone,
     row: &Row,
     report: &RowReport,
-    expiry: Expiry,
+    Wishes { expiry, resend, .. }: Wishes,
 ) -> Result<Option<String>, Refusal> {
     let Some(latest) = report.id.filter(|_| report.status.has_failed()) else { return Ok(None) };
     if latest % SENDINGS == SENDINGS - 1 {
         return Ok(Some(format!("it has been sent {SENDINGS} times")));
+    }
+    if resend && row.terms.invoice == Invoice::unsigned(row.terms.invoice.payee) {
+        let cause =
+            "its number has left the wallet that was paid. Pay the new one in another batch";
+        return Ok(Some(cause.into()));
     }
     if let Some(cause) = pass::obstacle(phone.wallet(), row.terms.amount) {
         return Ok(Some(cause));
@@ -331,7 +337,7 @@ pub fn put(
     let is_unrecorded = known.is_none() && is_same.is_none();
     let mut before = kept.report(phone.store(), key.clone(), is_unrecorded)?;
     for ((row, kept), report) in rows.iter().zip(&mut kept.rows).zip(&mut before.rows) {
-        kept.obstacle = obstacle(phone, row, report, wishes.expiry)?;
+        kept.obstacle = obstacle(phone, row, report, wishes)?;
         report.obstacle.clone_from(&kept.obstacle);
     }
     let voucher = |row: &KeptRow| Voucher {
@@ -396,17 +402,21 @@ pub fn put(
 }
 
 /// If every row of that batch has been sent, its repeat has the same payees, whoever has their
-/// numbers now. Not for a repeat that may resend a row, which must ask the registrar.
+/// numbers now. A repeat that may `resend` a row must still ask the registrar.
 pub fn recall_payees(
     office: &Office,
     store: &Store,
-    key: &Key,
+    (key, resend): (&Key, bool),
     payees: &mut Payees,
 ) -> Result<(), Refusal> {
     let Some(kept) = office.get::<Kept>(key)? else { return Ok(()) };
     let rows = kept.report(store, key.clone(), false)?.rows;
     let ids: Option<Vec<_>> = rows.iter().map(|it| it.id).collect();
-    Ok(ids.into_iter().flatten().try_for_each(|id| payees.recall_payment(store, id))?)
+    ids.into_iter().flatten().try_for_each(|id| payees.recall_payment(store, id))?;
+    if resend {
+        payees.recheck();
+    }
+    Ok(())
 }
 
 pub fn get(office: &Office, store: &Store, key: &Key) -> Result<Batch, Refusal> {

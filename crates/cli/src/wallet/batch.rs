@@ -181,9 +181,9 @@ pub async fn pay(mut online: Online<'_>, text: &str, options: &Options) -> anyho
     let stated = Stated { mark: decimal_mark, total: printer.worth_if_any(&options.total)? };
     let numbers = sheet::numbers(&text)?;
     let mut payees = online.phone.store().payees(numbers.iter().map(String::as_str))?;
-    if payees.has_numbers() && !resend && Office::exists(online.phone.store()) {
+    if payees.has_numbers() && Office::exists(online.phone.store()) {
         let store = online.phone.store();
-        batches::recall_payees(&Office::open_to_read(store)?, store, batch, &mut payees)?;
+        batches::recall_payees(&Office::open_to_read(store)?, store, (batch, resend), &mut payees)?;
     }
     super::numbers::look_up(&mut online, &mut payees, &options.budget).await?;
     let reading = spawn_blocking(move || sheet::read(&text, currency.as_ref(), stated, &payees));

@@ -28,7 +28,7 @@ pub fn routes() -> OpenApiRouter<Desk> {
 /// What a call may repeat, and so need not look up.
 pub(super) enum Earlier {
     Payment(Key),
-    Batch(Key),
+    Batch { key: Key, resend: bool },
 }
 
 /// Finds the payees of those `texts` that are numbers.
@@ -47,7 +47,9 @@ pub(super) async fn look_up(
             Some(Earlier::Payment(key)) => {
                 payees.recall_payment(store, payments::id(office, &key))?
             }
-            Some(Earlier::Batch(key)) => batches::recall_payees(office, store, &key, &mut payees)?,
+            Some(Earlier::Batch { key, resend }) => {
+                batches::recall_payees(office, store, (&key, resend), &mut payees)?
+            }
             None => {}
         }
         Ok(payees)

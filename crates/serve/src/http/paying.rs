@@ -208,7 +208,7 @@ async fn put_batch(
     let (outline, its_key) = (desk.outline(), key.clone());
     let expiry = lifetime(new.collect_within.take(), outline.directory())?.expiry();
     batches::check_size(new.rows.len(), MAX_HOLDS)?;
-    let earlier = (!resend).then(|| Earlier::Batch(key.clone()));
+    let earlier = Some(Earlier::Batch { key: key.clone(), resend });
     let payees = look_up(&desk, new.rows.iter().map(|it| it.to.clone()).collect(), earlier).await?;
     // Each invoice has a signature to check, which takes too long for this thread or the wallet's.
     let rows = desk.read(move |_, _| new.read_rows(&payees, outline.currency())).await?;

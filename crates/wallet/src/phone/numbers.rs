@@ -64,6 +64,12 @@ impl Payees {
         Ok(())
     }
 
+    /// Has the recalled numbers looked up too. One that the registrar no longer gives to that wallet
+    /// keeps its recalled invoice, which is unsigned.
+    pub fn recheck(&mut self) {
+        self.unanswered.extend(self.known.keys());
+    }
+
     /// In place of [`Self::look_up`]. Tell the user that the numbers were not checked.
     pub fn take_contacts(&mut self, wallet: &Wallet) {
         for number in std::mem::take(&mut self.unanswered) {
@@ -90,7 +96,15 @@ impl Payees {
 
     pub fn invoice(&self, text: &str) -> Result<Invoice, LookupError> {
         let number = self.number(text)?;
-        let found = self.known.get(&number).or(self.looked_up.get(&number));
+        let found = match (self.known.get(&number), self.looked_up.get(&number)) {
+            (known @ Some(Ok(then)), Some(Ok(now)))
+                if then.payee.payment_key != now.payee.payment_key =>
+            {
+                known
+            }
+            (known @ Some(_), Some(Err(LookupError::Unlisted(_)))) => known,
+            (known, now) => now.or(known),
+        };
         found.cloned().unwrap_or(Err(LookupError::NoContact(number)))
     }
 

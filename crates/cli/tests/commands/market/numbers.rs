@@ -201,6 +201,31 @@ fn a_finished_batch_is_repeated_with_no_registrar_and_pays_nobody_else() {
 }
 
 #[test]
+fn a_resend_passes_over_a_number_that_has_changed_hands_and_needs_none_that_was_paid() {
+    let market = Market::open();
+    let registrar = Registrar::open(&market);
+    let pay = |options: &str| {
+        let file =
+            format!("Name,Phone,Amount (KES)\nBob Kamau,{BOB},12.50\nAlice Atieno,{ALICE},3");
+        market.feed(&format!("wallet pay-batch -w alice - --batch w1 --wait 90 {options}"), &file)
+    };
+    // Alice collects her own row at once, and Bob sleeps.
+    pay("--collect-within 10s").unwrap();
+    market.sync_until("alice", |it| it["sending"] == 0);
+    market.ok(&format!("registrar remove {ALICE}"));
+
+    give_bobs_number_to_carol(&market, &registrar);
+    let said = pay("--resend").unwrap_err();
+    assert!(
+        said.contains("Row 2: its number has left") && said.contains("ordered 0 rows"),
+        "{said}"
+    );
+    market.ok(&format!("registrar add {BOB} {} 'Bob Kamau' --replace", market.invoice("bob")));
+    assert!(pay("--resend").unwrap().contains("ordered 1 row"));
+    market.sync_until("bob", |it| it["spendable"] == 1_001_250);
+}
+
+#[test]
 fn a_program_pays_numbers_and_keeps_contacts() {
     let market = Market::open();
     let registrar = Registrar::open(&market);
