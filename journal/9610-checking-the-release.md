@@ -67,7 +67,7 @@ Keeping waiting phones from the towers broke promise 3 in two ways, which its ow
 The other changes held. In the part `stale-leader` a relay has two leaders for 10 s. In `idle-crowd` no idle payee waited over 5.1 s across an election.
 A payroll of 9,000 rows was killed five times, and paid each row once. The registrar's mark stood 300 power cuts, once the rig no longer let a renamed file lose both its names, which no journaled file system does.
 
-On the release build of ab270e15, 48 parts of the check of the promises lost no money and gave no payment two outcomes. All that had no excuse was the small refund of `restores`, and the waits of the two overloaded parts.
+On the release build of ab270e15, 47 parts of the check of the promises lost no money and gave no payment two outcomes. All that had no excuse was the small refund of `restores`, and the waits of the two overloaded parts.
 Played beside 52e9eb8c, `overload` had 4,839 missed payments against 6,611. Seven groups of parts at once starved two of their own fleets, whose waits say nothing.
 
 Of 1,800 further seeds with faults on 8d448a79, 563100000032 closes a trunk after the wait for witnesses. So does 956000039 on 52e9eb8c, which also refunds a payment in doubt.
