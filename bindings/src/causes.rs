@@ -104,10 +104,10 @@ impl SyncOutcome {
             Self::when_up_to_date(phone)
         } else if let Some(outage) = phone.relay_outage() {
             Self::unfinished(Holdup::Relay, &outage.cause)
-        } else if let Some(outage) = phone.chain_outage() {
-            Self::unfinished(Holdup::Chain, &outage.cause)
         } else if let Some(cause) = phone.unanswered_dial() {
             Self::unfinished(Holdup::Relay, cause)
+        } else if let Some(outage) = phone.chain_outage() {
+            Self::unfinished(Holdup::Chain, &outage.cause)
         } else if let Some(obstacle) = phone.obstacle() {
             obstacle.into()
         } else if phone.wallet().has_reached_relay() {

@@ -291,13 +291,7 @@ impl<'a> Online<'a> {
         let obstacle = self.phone.obstacle().map(|obstacle| obstacle.to_string());
         let cause = outage(&self.phone, suspects).map(|outage| outage.cause.clone());
         let dial = self.phone.unanswered_dial().filter(|_| suspects == Needs::RelayAndChain);
-        let cause = match (dial, cause) {
-            // The chain's silence can end a command before its first dial has failed.
-            (Some(dial), Some(chain)) if self.phone.relay_outage().is_none() => {
-                Some(format!("{dial}, and {chain}"))
-            }
-            (dial, cause) => cause.or(dial).or(obstacle),
-        };
+        let cause = dial.filter(|_| self.phone.relay_outage().is_none()).or(cause).or(obstacle);
         Ok(Err(cause.unwrap_or_else(|| "the time given by --wait ran out".into())))
     }
 }

@@ -368,9 +368,14 @@ impl Phone {
         self.radio.as_ref()?.relay_outage.as_ref()
     }
 
-    /// What a dial that has neither failed nor been answered is waiting for.
+    /// What a dial that has neither failed nor been answered is waiting for. The chain can have failed
+    /// before it, and is then named too.
     pub fn unanswered_dial(&self) -> Option<String> {
-        self.radio.as_ref()?.unanswered_dial(&self.wallet)
+        let dial = self.radio.as_ref()?.unanswered_dial(&self.wallet)?;
+        Some(match self.chain_outage() {
+            Some(chain) => format!("{dial}, and {}", chain.cause),
+            None => dial,
+        })
     }
 
     pub fn chain_outage(&self) -> Option<&Outage> {
