@@ -194,63 +194,6 @@ fn a_relay_that_passes_on_one_word_of_no_chain_and_no_more_puts_the_read_off_by_
     assert_eq!(watch.cost_after(20_000)[2], 1);
 }
 
-/// Each group has a dead tower and a silent one, which leaves two: enough for all but a claim.
-fn halve_groups(business: Business, stuck: Stuck) -> Watch {
-    let mut watch = Watch::begin(business, stuck);
-    for first in (0..TOWERS).step_by(4) {
-        watch.world.kill(Party::Tower(first), Death::Crash);
-        watch.world.set_paused(Party::Tower(first + 1), true);
-    }
-    watch
-}
-
-/// From the end of the first `ms` of the wake to the end of its tenth minute.
-fn dials_after(watch: &mut Watch, ms: u64) -> usize {
-    let before = watch.cost_after(ms)[0];
-    watch.cost_after(600_000 - ms)[0] - before
-}
-
-fn wake_silent_towers(world: &mut World) {
-    (1..TOWERS).step_by(4).for_each(|tower| world.set_paused(Party::Tower(tower), false));
-}
-
-#[test]
-fn a_claim_dials_the_towers_that_it_lacks_seldom_and_is_paid_soon_after_they_are_back() {
-    let mut watch = halve_groups(Business::Claim, Stuck::No);
-    let dials = dials_after(&mut watch, 60_000);
-    assert!(dials <= 14, "{dials}");
-    wake_silent_towers(&mut watch.world);
-    assert_paid_once_mended(watch.world);
-}
-
-#[test]
-fn a_claim_whose_relay_passes_nothing_on_still_finds_towers_that_are_back() {
-    let mut world = halve_groups(Business::Claim, Stuck::No).world;
-    world.run_for(180_000);
-    world.partition(&[&[world.leader(0).unwrap()], &Vec::from_iter((0..TOWERS).map(Party::Tower))]);
-    wake_silent_towers(&mut world);
-    let uploads = Rc::new(Cell::new(0));
-    let counted = uploads.clone();
-    world.tap(move |frame, _| {
-        let was_silent = matches!(frame.to, Party::Tower(tower) if tower % 4 == 1);
-        let is_upload = |it: &ToTower| matches!(it, ToTower::Upload { .. });
-        if was_silent && frame.from == Party::Phone(PHONE) && frame.messages().iter().any(is_upload)
-        {
-            counted.update(|it| it + 1);
-        }
-        Action::Pass
-    });
-    assert!(world.run_until(120_000, |_| uploads.get() > 0));
-}
-
-#[test]
-fn towers_that_answer_without_the_chain_do_not_have_their_silent_fellows_dialled_at_each_try() {
-    for (business, limit) in [(Business::Claim, 20), (Business::None, 12)] {
-        let dials = dials_after(&mut halve_groups(business, Stuck::ChainSilent), 180_000);
-        assert!(dials <= limit, "{business:?}: {dials}");
-    }
-}
-
 #[test]
 fn an_idle_phone_does_not_dial_again_because_a_pong_is_three_seconds_late() {
     let mut world = Watch::begin(Business::None, Stuck::No).world;

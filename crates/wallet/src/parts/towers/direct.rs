@@ -30,10 +30,6 @@ impl Direct {
         !self.links.is_empty()
     }
 
-    pub fn has_all_links(&self, group: GroupId, directory: &Directory) -> bool {
-        directory.group(group).all(|tower| self.links.contains_key(&tower.id))
-    }
-
     pub fn has_called(&self, group: GroupId) -> bool {
         self.called.contains(&group)
     }

@@ -5,7 +5,6 @@ pub(crate) mod closed_claims;
 pub(crate) mod direct;
 pub(crate) mod heights;
 pub(crate) mod keys;
-pub(crate) mod redials;
 pub(crate) mod requests;
 pub(crate) mod route;
 pub(crate) mod silences;
@@ -19,7 +18,6 @@ use crate::parts::towers::asking::Asking;
 use crate::parts::towers::direct::Direct;
 use crate::parts::towers::heights::KnownHeight;
 use crate::parts::towers::keys::Keys;
-use crate::parts::towers::redials::Redials;
 use crate::parts::towers::requests::{Errand, Requests, Sent, Wait};
 use crate::parts::towers::route::{Route, Routing};
 use crate::records::status::Refusal;
@@ -38,7 +36,6 @@ enum Recount {
 pub(crate) struct Towers {
     pub routing: Routing,
     pub asking: Asking,
-    pub redials: Redials,
     pub requests: Requests,
     pub height: KnownHeight,
     pub keys: Keys,
@@ -82,7 +79,6 @@ impl Towers {
     pub fn on_regrouping(&mut self) {
         self.routing.start_over();
         self.asking = Asking::default();
-        self.redials = Redials::default();
         self.recount = Recount::Due;
     }
 
@@ -167,7 +163,6 @@ impl Towers {
     /// Towers that refuse records still tell the height.
     pub fn on_quorum(&mut self, route: Route, is_upload: bool) {
         self.routing.on_quorum(route, is_upload);
-        self.redials.on_quorum(is_upload);
         self.asking = Asking::default();
         self.refusal.take_if(|it| is_upload || *it == Refusal::Behind);
     }

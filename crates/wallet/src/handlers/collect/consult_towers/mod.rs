@@ -112,11 +112,6 @@ impl ConsultTowersHandler<'_> {
         self.towers.skip_turned_down(&order, errand);
         let route = self.towers.routing.route();
         self.upload(errand, route, |wallet, bytes| wallet.wait_for(route, errand, bytes));
-        // For the towers that a rest has left out. Nothing waits for this copy (R19).
-        let group = route.group(&order);
-        if route.is_direct() && !self.towers.direct.has_all_links(group, &self.directory) {
-            self.upload(errand, route.through_relay(), |_, _| Wait::GivenUp);
-        }
     }
 
     /// With no height the deadline may be near, and a pause is then a small part of the wait so far.

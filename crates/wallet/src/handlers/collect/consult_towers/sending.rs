@@ -11,9 +11,8 @@ use crate::borrows::ConsultTowersHandler;
 use crate::io::Output;
 use crate::parts::link::connection::transfer_ms;
 use crate::parts::towers::keys::Keys;
-use crate::parts::towers::redials::CALLS_LEFT;
 use crate::parts::towers::requests::{Errand, Sent, Wait};
-use crate::parts::towers::route::{DIRECT_ROUND_TRIPS, Route, TRIES_LEFT};
+use crate::parts::towers::route::{DIRECT_ROUND_TRIPS, Route};
 use crate::records::home::Home;
 use crate::timing::{CLAIM_WAIT_MS, OWED_PATIENCE_MS, RELAYED_TRANSFER_MS};
 
@@ -49,14 +48,7 @@ impl ConsultTowersHandler<'_> {
         let (tag, uploader) =
             (self.channels.home().ticket.tag, self.channels.home().ticket.uploader);
         let ask = |request, _| ToTower::Ask { request, tag, uploader, challenge };
-        // Any other question has waited for its own turn to dial.
-        let is_linked = self.towers.direct.has_quorum_linked(group, &self.directory);
         for (number, group) in [(request, group)].into_iter().chain(reserve) {
-            if is_linked {
-                self.call_unless_resting(group, Errand::default());
-            } else {
-                self.call_group(group);
-            }
             self.send_direct(group, number, ask);
         }
     }
@@ -92,7 +84,6 @@ impl ConsultTowersHandler<'_> {
         let sent = Sent { route, group, subject, errand, at_ms: self.context.now_ms(), penalties };
         let request = self.towers.requests.add(sent, wait);
         if route.is_direct() {
-            self.call_unless_resting(group, errand);
             return self.send_direct(group, request, |request, place| ToTower::Upload {
                 request,
                 ticket: Box::new(ticket),
@@ -121,30 +112,6 @@ impl ConsultTowersHandler<'_> {
         if let Some(sent) = dialling.filter(|_| errand.is_upload() && errand.claim.is_none()) {
             self.upload(errand, sent.route.through_relay(), |_, _| Wait::GivenUp);
         }
-    }
-
-    /// R19: a call waits only while two of the group have links, and so get each try directly. With no
-    /// session there is no other way to the rest, so such a call neither waits nor counts.
-    fn call_unless_resting(&mut self, group: GroupId, errand: Errand) {
-        let has_relay = self.link.session().is_some_and(|session| session.is_named());
-        if has_relay && !self.towers.direct.has_all_links(group, &self.directory) {
-            let (now_ms, lot) = (self.context.now_ms(), self.channels.home().lot());
-            let longest_ms = errand.claim.map_or(u64::MAX, |_| self.longest_rest_ms());
-            let towers = &mut *self.towers;
-            if towers.direct.has_quorum_linked(group, &self.directory)
-                && towers.redials.is_resting(errand, now_ms, longest_ms)
-            {
-                return;
-            }
-            towers.redials.on_call(errand, now_ms, lot);
-        }
-        self.call_group(group);
-    }
-
-    /// With no height the deadline may be near, and a claim's rest has the bound of any of its pauses.
-    fn longest_rest_ms(&self) -> u64 {
-        let reckoning = self.towers.height.reckoned(self.context.now_ms(), self.directory.block_ms);
-        self.time_left_for_tries_ms() / reckoning.map_or(TRIES_LEFT, |_| CALLS_LEFT)
     }
 
     /// Dials the group's towers that have no link.
@@ -226,16 +193,16 @@ impl ConsultTowersHandler<'_> {
         OWED_PATIENCE_MS + if may_be_queued { RELAYED_TRANSFER_MS } else { 0 }
     }
 
-    /// To those of the group that have a link.
     fn send_direct(
         &mut self,
         group: GroupId,
         number: u32,
         message: impl Fn(RequestId, usize) -> ToTower,
     ) {
+        self.call_group(group);
         for (place, tower) in self.directory.clone().group(group).enumerate() {
-            let Some(link) = self.towers.direct.link_to(tower.id) else { continue };
             let bytes = codec::encode(&message(RequestId { session: 0, number }, place));
+            let link = self.towers.direct.link_to(tower.id).expect("it has just been dialled");
             self.link.share_link(bytes.len() as u64, self.context);
             self.effects.output(Output::Send { link, bytes });
         }
