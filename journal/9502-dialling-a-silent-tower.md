@@ -7,7 +7,7 @@ and a question to a group of which two towers are linked but lack the chain. **T
 
 While two towers of the group have links, such dials now rest, for up to 1 to 2 minutes. The tries keep their pace and their order of groups, over the links that stand and with a copy through the relay.
 
-One phone's dials in the simulator, on one seed. Each of six groups has a dead tower and a silent one. `flows/waiting_phones.rs` holds the later counts.
+One phone's dials in the simulator, on one seed. Each of six groups has a dead tower and a silent one.
 
 | phone | chain | first minute | minutes 2 and 3 | minutes 4 to 10 |
 | --- | --- | --- | --- | --- |
@@ -23,3 +23,6 @@ One phone's dials in the simulator, on one seed. Each of six groups has a dead t
 
 **The first minutes are hardly cheaper, and those are when the run fell.** A group's first call never waits, lest a lying relay and a few dead groups keep a record from the rest, and a full-size network has 15 groups to go through.
 This was not played at full size.
+
+**It was not kept.** f5f0613c has it, and the tests that held these counts. A phone is online for minutes, so two minutes more before a claim reaches its third tower is a real gain for a relay with one colluding tower.
+That is too high a price for a saving that comes after the fall.

@@ -463,6 +463,8 @@ by their words, so one that has several subjects stands under only one of them.
 - [9401](9401-towers-say-their-backlog.md) Towers say their backlog
 - [9403](9403-keeping-phones-from-the-towers.md) Keeping phones from the towers was not kept
 - [9461](9461-three-round-trips-at-full-size.md) Three round trips at full size
+- [9502](9502-dialling-a-silent-tower.md) Dialling a silent tower
+- [9661](9661-the-last-full-size-run.md) The last full-size run of 0.9.0
 
 ## Restores and diaries
 
@@ -1087,7 +1089,6 @@ by their words, so one that has several subjects stands under only one of them.
 - [9522](9522-hellos-that-a-start-dropped.md) Hellos that a start dropped
 - [9542](9542-a-beat-that-waits-for-commits.md) A beat that waits for commits
 - [9581](9581-what-a-phones-datagrams-are.md) What a phone's datagrams are
-- [9661](9661-the-last-full-size-run.md) The last full-size run of 0.9.0
 
 ## Speed and load
 
