@@ -1145,6 +1145,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9563](9563-a-payments-cost-beside-0-8-0.md) A payment's cost beside 0.8.0
 - [9580](9580-a-large-relay-and-a-lossy-storm.md) A large relay, and a storm that loses packets
 - [9660](9660-the-takeover-and-the-brake-at-full-size.md) The takeover and the towers' brake at full size
+- [9662](9662-the-final-check.md) The final check of 0.9.0
 
 ## Operating
 
