@@ -43,7 +43,8 @@ pub(crate) const ACCOUNT: Format = Format::new(&[
     (6, Layout::Of062),
     (7, Layout::Of070),
     (8, Layout::Of080),
-    (9, Layout::Current),
+    (9, Layout::Of090),
+    (10, Layout::Current),
 ]);
 
 /// Defines `Account` for reading and `Parts::encode_account` for writing, so that they cannot differ.

@@ -22,8 +22,8 @@
 //! ```
 //!
 //! A field that differs from 0.7.0's uses [`added_since_0_7`] or [`DroppedSince07`] in the same way,
-//! and one that differs from 0.8.0's [`added_since_0_8`] or [`DroppedSince08`]. Each value that
-//! holds it must have a [`Format`] that lists that release's layout.
+//! and each later release has such a pair, up to [`added_since_0_9`] and [`DroppedSince09`]. Each
+//! value that holds the field must have a [`Format`] that lists that release's layout.
 //!
 //! The variants that a release has stored must keep their places in their enums.
 
@@ -41,6 +41,7 @@ pub enum Layout {
     Of062,
     Of070,
     Of080,
+    Of090,
     Current,
 }
 
@@ -196,6 +197,7 @@ macro_rules! changes_since {
 changes_since!("0.6.2", Layout::Of062, added, Dropped);
 changes_since!("0.7.0", Layout::Of070, added_since_0_7, DroppedSince07);
 changes_since!("0.8.0", Layout::Of080, added_since_0_8, DroppedSince08);
+changes_since!("0.9.0", Layout::Of090, added_since_0_9, DroppedSince09);
 
 #[cfg(test)]
 mod tests {

@@ -19,7 +19,8 @@ const RECORD: Format = Format::new(&[
     (1, Layout::Of062),
     (2, Layout::Of070),
     (3, Layout::Of080),
-    (4, Layout::Current),
+    (4, Layout::Of090),
+    (5, Layout::Current),
 ]);
 
 thread_local! {
