@@ -15,7 +15,7 @@ use tallyfern_wire::channel::Step;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::payment::Letter;
 use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{Height, PhoneId, RelayId, StateNumber, Tag, codec};
+use tallyfern_wire::{Height, PaymentHash, PhoneId, Preimage, RelayId, StateNumber, Tag, codec};
 
 #[derive(Clone)]
 pub struct PhoneStore {
@@ -98,6 +98,24 @@ enum Standing {
     Void { _height: Height },
 }
 
+/// The start of a relay's record of a letter.
+#[derive(Deserialize)]
+struct StoredMail {
+    payee: PhoneId,
+    _origin: RelayId,
+    letter: Letter,
+    _is_crowded: bool,
+    _upstream: Option<Option<Tag>>,
+    _claim: Option<Tag>,
+    preimage: Option<Preimage>,
+}
+
+impl StoredMail {
+    fn decode(value: &[u8]) -> Self {
+        postcard::take_from_bytes(&value[1..]).expect("a record starts with these").0
+    }
+}
+
 /// The place of `Replaced` among a channel's phases. Only `Closing` comes after it.
 const REPLACED: u8 = 3;
 
@@ -132,6 +150,8 @@ pub struct RelayStore {
     known_pieces: BTreeMap<Vec<u8>, Vec<u8>>,
     /// Each with its state and its encoded changes.
     drafts: BTreeSet<(Tag, StateNumber, Vec<u8>)>,
+    /// The letters that have been stored with their preimages.
+    revealed: BTreeSet<PaymentHash>,
     /// The newest term that has had a leader, and that leader.
     term: u64,
     pub(crate) leader: usize,
@@ -209,11 +229,17 @@ impl RelayStore {
     }
 
     pub(crate) fn letters_for(&self, payee: PhoneId) -> impl Iterator<Item = Letter> {
-        self.scan(Prefix::Mail as u8).filter_map(move |(_, value)| {
-            let start = postcard::take_from_bytes::<(PhoneId, RelayId, Letter)>(&value[1..]);
-            let (to, _, letter) = start.expect("a record starts with these").0;
-            (to == payee).then_some(letter)
-        })
+        self.mail().filter(move |it| it.payee == payee).map(|it| it.letter)
+    }
+
+    fn mail(&self) -> impl Iterator<Item = StoredMail> {
+        self.scan(Prefix::Mail as u8).map(|(_, value)| StoredMail::decode(value))
+    }
+
+    /// The write that deletes a letter may be committed along with the one that stored its preimage.
+    pub(crate) fn has_had_preimage(&self, preimage: Preimage) -> bool {
+        self.revealed.contains(&preimage.hash())
+            || self.mail().any(|it| it.preimage == Some(preimage))
     }
 
     /// Of the last block that the relay has read.
@@ -324,6 +350,8 @@ impl RelayStore {
                 if key[0] == Prefix::Channels as u8 {
                     let record = whole((key, value), &self.records).into_owned();
                     self.note_channel(key, &record);
+                } else if key[0] == Prefix::Mail as u8 {
+                    self.revealed.extend(StoredMail::decode(value).preimage.map(|it| it.hash()));
                 }
                 self.deleted_channels.remove(key);
                 self.records.insert(key.to_vec(), value.to_vec());

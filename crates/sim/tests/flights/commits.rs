@@ -86,11 +86,11 @@ fn a_release_waits_for_no_commit_and_a_deposed_leaders_gets_no_claim_signed() {
 }
 
 #[test]
-fn a_preimage_waits_for_no_commit_but_its_verdict_waits_for_the_preimages() {
+fn a_preimage_waits_for_its_commit() {
     let mut claim = Claim::new();
     claim.cut_leader_off(is_reveal, 0);
     claim.world.run_for(2 * RTT_MS);
-    assert_eq!(claim.from_payers.count(|it| matches!(it, ToPeer::Verdict(..))), 1);
+    assert_eq!(claim.to_payers.count(|it| matches!(it, ToPeer::Claimed(_))), 0);
     assert_eq!(claim.down.count(is_verdict), 0);
     claim.replace_leader();
     claim.finish_paid_once();
@@ -142,10 +142,9 @@ fn a_payee_that_sleeps_on_a_deposed_leaders_verdict_keeps_its_channel() {
     assert!(sleepers > 0);
 }
 
-/// The payee's relay forgets a preimage that it has passed on, and its revoked state is published.
-/// It then gives the trunk lock back, and tells the payee that nothing was claimed.
+/// The payee's relay forgets a preimage, and its revoked state is published. It then gives the trunk
+/// lock back, and tells the payee that nothing was claimed.
 #[test]
-#[should_panic(expected = "got [Elsewhere]")]
 fn a_breach_after_a_forgotten_preimage_hides_no_delivery() {
     let mut claim = Claim::new();
     claim.cut_leader_off(is_reveal, 0);

@@ -52,8 +52,6 @@ impl LinkPeerHandler<'_> {
                 }
             };
             match message {
-                // Towers have the claim's record, so the payee is paid even if this turn is lost.
-                Some(message @ ToPeer::Claimed(_)) => self.peers.pass_on(relay, message),
                 Some(message) => self.peers.tell(relay, message),
                 None => self.peers.outbox_mut(relay).done(errand, hash),
             }
