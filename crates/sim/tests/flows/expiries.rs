@@ -8,7 +8,7 @@ use tallyfern_wallet::{Direction, Expiry, IncomingStage};
 use tallyfern_wire::Height;
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::peer::ToPeer;
-use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::phone::{ToPhone, ToRelay};
 
 use crate::common::last_expiry;
 use crate::{AMOUNT, BALANCE, FEE, hold, run_until_dropped, shown, visit};
@@ -72,15 +72,18 @@ fn a_payment_whose_token_never_comes_is_kept_and_not_shown_as_received() {
     assert_eq!(world.wallet(PAYEE).balance().spendable, BALANCE + AMOUNT);
 }
 
-/// The payer signs the hold, and closes before its relay has heard that.
-fn deliver_from_a_published_commitment(world: &mut World) {
+/// The payer closes on a state with the hold, before its relay has heard that it has signed.
+fn close_on_an_unsaved_hold(world: &mut World, is_cancelled: bool) {
     visit(world, PAYER);
-    world.pay(PAYER, PAYEE, AMOUNT, Expiry::After(300)).unwrap();
+    let id = world.pay(PAYER, PAYEE, AMOUNT, Expiry::After(300)).unwrap();
     world.wake(PAYER);
     world.cut_after(PAYER, 1);
     world.run_for(3000);
     world.sleep(PAYER);
     world.kill_relay(0);
+    if is_cancelled {
+        world.cancel(PAYER, id);
+    }
     world.close(PAYER).unwrap();
     world.wake(PAYER);
     world.run_for(12_000);
@@ -90,25 +93,27 @@ fn deliver_from_a_published_commitment(world: &mut World) {
     world.start_relay(0);
     world.wake(PAYEE);
     world.run_for(30_000);
-    let shown = (shown!(world, PAYER, Delivered), shown!(world, PAYEE, Received));
-    assert_eq!(shown, (1, 1), "it is not paid, and its money is locked");
+    assert_eq!(shown!(world, PAYEE, Received), 0, "the close has started a payment");
+    let sending = world.wallet(PAYER).balance().sending;
+    assert_eq!((shown!(world, PAYER, Rejected), sending), (1, 0), "its money is locked");
 }
 
 #[test]
-fn a_hold_that_only_a_published_commitment_makes_irrevocable_is_saved_and_delivered() {
-    let mut world = world();
-    deliver_from_a_published_commitment(&mut world);
-    world.finish();
+fn a_close_starts_no_payment_and_its_hold_comes_back_at_once() {
+    for is_cancelled in [true, false] {
+        let mut world = world();
+        close_on_an_unsaved_hold(&mut world, is_cancelled);
+        world.finish();
+    }
 }
 
 /// The relay has never heard the state before the hold revoked.
 #[test]
-#[should_panic(expected = "the payer has all its money")]
 fn a_deep_reorg_does_not_let_a_payer_publish_the_state_before_a_delivered_hold() {
     let mut world = world();
     let before = world.wallet(PAYER).channel().unwrap().clone();
     let (fork, commitment) = (world.height(), Job::new(&before).commitment(world.ledger()));
-    deliver_from_a_published_commitment(&mut world);
+    close_on_an_unsaved_hold(&mut world, false);
     world.sleep(PAYER);
     world.env.history.chain_is_harsh = true;
     world.reorg_and_drop(world.height() - fork);
@@ -117,7 +122,8 @@ fn a_deep_reorg_does_not_let_a_payer_publish_the_state_before_a_delivered_hold()
     world.run_to_height(world.height() + 60);
     let coins = world.ledger().coins(&before.terms().keys.guest);
     let kept: u64 = coins.iter().map(|coin| coin.amount).sum();
-    assert!(kept <= BALANCE - AMOUNT, "the payer has all its money: {kept}");
+    let paid = AMOUNT * shown!(world, PAYEE, Received) as u64;
+    assert!(kept + paid <= BALANCE, "the payer has all its money: {kept}");
 }
 
 #[test]
@@ -197,15 +203,15 @@ fn a_height_that_is_held_up_shortens_no_expiry() {
     assert!(life >= 39, "{life} blocks for 40");
 }
 
-/// The payer's last step is lost, so it never hears `Saved`, and it publishes the state with the hold.
+/// The payer never hears `Saved`, and it publishes the state with the hold.
 #[test]
-fn a_payment_that_its_channels_close_has_saved_is_not_queued_past_its_expiry() {
+fn a_payment_that_was_saved_unheard_before_a_close_is_not_queued_past_its_expiry() {
     let mut world = world();
     world.pay(PAYER, PAYEE, AMOUNT, Expiry::After(45)).unwrap();
     world.wake(PAYER);
     run_until_dropped(&mut world, |frame| {
-        let revokes = |it: &ToRelay| matches!(it, ToRelay::Step(step) if step.revocation.is_some());
-        frame.from == Party::Phone(PAYER) && frame.messages().iter().any(revokes)
+        let is_saved = |it: &ToPhone| matches!(it, ToPhone::Saved(1));
+        frame.to == Party::Phone(PAYER) && frame.messages().iter().any(is_saved)
     });
     world.vanish(PAYER);
     let expiry = world.height() + 45;

@@ -90,10 +90,7 @@ impl DecidePaymentHandler<'_> {
         };
         let is_gone = !matches!(fate, Settled::Open);
         match payment.status {
-            // A final commitment makes it as irrevocable as an update does.
-            PaymentStatus::Proposed if !is_gone && !self.rollback.is_old() => {
-                self.on_hold_irrevocable(hash)
-            }
+            // A close starts nothing: its payer may have called the payment off, and could not say so.
             PaymentStatus::Proposed => self.end_payment(Ending::NeverSaved(hash)),
             // R2: nothing is forwarded without a lock upstream, unless the relay has promised it (R29).
             PaymentStatus::Held if is_gone && !payment.is_promised() => {
