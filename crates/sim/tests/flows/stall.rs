@@ -1,6 +1,7 @@
 //! Cancelling a payment, and selling on a ticket.
 
 mod clocks;
+mod repeats;
 
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::{AcceptError, Event, Expiry, Profile, Span};

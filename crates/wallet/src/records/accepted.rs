@@ -82,8 +82,8 @@ pub enum AcceptError {
     )]
     BeforeRestore,
     #[error(
-        "this purse was filled before the wallet was restored, so the lost phone may have accepted \
-         these notes. The buyer can pay anew after a sync"
+        "this purse was first filled before the wallet was restored, so the lost phone may have \
+         accepted these notes. The buyer can pay online, or from a new purse"
     )]
     PurseBeforeRestore,
     #[error(

@@ -37,7 +37,7 @@ pub struct PurseName {
 /// The relay's word that it holds each note until its cutoff, for the first spend that its terms allow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Backing {
-    /// All were unspent at this height.
+    /// None was backed before this height, so no payee can have accepted one earlier.
     height: Height,
     count: u8,
     salt: [u8; 16],

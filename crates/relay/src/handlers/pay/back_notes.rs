@@ -73,7 +73,9 @@ impl BackNotesHandler<'_> {
         if let Some(session) = self.sessions.touch_phone(&payer) {
             let (keys, height) =
                 ((&self.settings.seed, &self.context.identity_key), self.chain.height());
-            leaves.iter().for_each(|leaf| _ = self.payments.promise(&leaf.hash, height));
+            // A trader who was restored since any of them could be spent must refuse them all.
+            let first_backed = leaves.iter().map(|leaf| self.payments.promise(&leaf.hash, height));
+            let height = first_backed.fold(height, Height::min);
             let backing = Backing::sign(keys, &self.settings.directory, height, &name, leaves);
             session.tell(&ToPhone::Backing(backing.into()));
         }

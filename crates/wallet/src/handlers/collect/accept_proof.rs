@@ -202,7 +202,7 @@ impl AcceptProofHandler<'_> {
             self.effects.emit_all(self.accepted.miss(face.hash, now));
         }
         if self.heights().height().is_some() {
-            self.accepted.forget_reckoning();
+            self.accepted.forget_reckoning(height);
         }
     }
 }

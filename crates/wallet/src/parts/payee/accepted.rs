@@ -23,6 +23,10 @@ pub(crate) struct AcceptedRecord {
     /// The letters for orders that have been let through and not yet claimed. A later session may
     /// sign a lock for one before it is shown the letter again.
     released: BTreeMap<PaymentHash, Released>,
+    /// The greatest height at which one was missed. Those have no other trace, so no later word on
+    /// the height may count as lower, or they could be accepted again.
+    #[serde(with = "upgrade::added_since_0_9")]
+    missed_at: Height,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,6 +94,10 @@ impl AcceptedPayments {
         self.reckoned
     }
 
+    pub fn missed_at(&self) -> Height {
+        self.missed_at
+    }
+
     /// Whether a payment for an order that is unpaid can have been declined since `signed_at`.
     pub fn may_have_declined(&self, signed_at: Height) -> bool {
         Some(signed_at) <= self.order_missed_at
@@ -100,14 +108,16 @@ impl AcceptedPayments {
     pub fn miss(&mut self, hash: PaymentHash, now: LastHeight) -> Option<Event> {
         if self.get(&hash)?.slip.bill().is_some() {
             // Its relay's tip may be a block ahead.
-            self.edit().order_missed_at = Some(now.height + 1);
+            self.edit().order_missed_at = self.order_missed_at.max(Some(now.height + 1));
         }
+        self.edit().missed_at = self.missed_at.max(now.height);
         self.edit().reckoned = Some(now);
         self.end(hash, None)
     }
 
-    pub fn forget_reckoning(&mut self) {
-        if self.reckoned.is_some() {
+    /// Towers have given `height`. They may lag behind the chain, which the phone has read itself.
+    pub fn forget_reckoning(&mut self, height: Height) {
+        if self.reckoned.is_some() && height >= self.missed_at {
             self.edit().reckoned = None;
         }
     }

@@ -53,7 +53,8 @@ impl AcceptProofHandler<'_> {
         let since_sync = count_from((**self.last_height)?)?;
         let since_sale = self.accepted.reckoned().map_or(Some(since_sync), count_from)?;
         let by_clock = since_sync.height.max(since_sale.height);
-        let height = by_clock.max(signed_at).max(self.chain.covered_tip().unwrap_or(0));
+        let seen = self.chain.covered_tip().unwrap_or(0).max(self.accepted.missed_at());
+        let height = by_clock.max(signed_at).max(seen);
         let missed_ms = match since_sync.is_measured {
             true if signed_at > by_clock.saturating_add(USUAL_LEAST_BLOCKS) => return None,
             true => 0,
