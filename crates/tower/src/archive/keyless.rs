@@ -111,6 +111,11 @@ impl Keyless {
         })
     }
 
+    pub fn undeclined_by(&self, mate: TowerId) -> impl Iterator<Item = (ShelfName, StateNumber)> {
+        let entries = self.entries.iter().filter(move |(_, it)| !it.declined_by.contains(&mate));
+        entries.map(|(name, entry)| (*name, entry.row.state))
+    }
+
     /// Gives how many mates have declined the record.
     pub fn decline(&mut self, name: &ShelfName, mate: TowerId) -> usize {
         self.entries.get_mut(name).map_or(0, |entry| {
@@ -249,6 +254,12 @@ impl<S: Store> Archive<S> {
         self.keyless.remove(name);
         self.keyless.insert(*name, row, self.mark(), funding);
         Ok(Filed::Stored)
+    }
+
+    /// Whether it has this record with no key, and the record's commitment has confirmed or yet may.
+    pub fn may_need_keyless(&mut self, name: &ShelfName, state: StateNumber) -> Result<bool> {
+        Ok(self.keyless.state(name) == Some(state)
+            && (self.keyless.place(name).is_some() || !self.check_funding(&name.tag)?))
     }
 
     /// Whether it has a claim record for this state, with its key or without.

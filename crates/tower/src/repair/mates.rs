@@ -13,7 +13,7 @@ use super::puller::Puller;
 use super::taking::take_offer;
 use super::witnesses::Witnesses;
 use super::{FromMate, Supplier, ToMate};
-use crate::archive::{Archive, DiskState};
+use crate::archive::{Archive, DiskState, ShelfName};
 use crate::io::Output;
 use crate::settings::{Role, Settings};
 use crate::store::{Result, Store};
@@ -82,6 +82,8 @@ impl Mates {
     /// Takes a link that another tower has dialled, and returns the greeting for it.
     pub fn supply(&mut self, connection: ConnectionId, supplier: Supplier) -> Option<Vec<u8>> {
         let greeting = supplier.greeting().as_ref().map(codec::encode);
+        let offerers = self.offerers.values_mut().filter(|it| Some(it.mate()) == supplier.mate());
+        offerers.for_each(Offerer::repeat_all);
         self.suppliers.insert(connection, supplier);
         greeting
     }
@@ -138,8 +140,12 @@ impl Mates {
             let Some(answer) = answer else { return Ok(true) };
             if let FromMate::Replies(replies) = answer {
                 let Some(offerer) = self.offerers.get_mut(&from) else { return Ok(false) };
-                let mates = settings.mates().count();
-                return offerer.hear(archive, (now_ms, mates), replies).map(|()| true);
+                let (mate, mates) = (Some(offerer.mate()), settings.mates().count());
+                let settle = |name: &ShelfName, offered_ms| {
+                    let suppliers = self.suppliers.values_mut().filter(|it| it.mate() == mate);
+                    suppliers.for_each(|it| it.arrears_mut().settle(name, offered_ms));
+                };
+                return offerer.hear(archive, (now_ms, mates), replies, settle).map(|()| true);
             }
             puller.hear(archive, &settings.directory, now_ms, answer)?;
             match (puller.is_heir(), puller.is_refilled()) {

@@ -5,6 +5,7 @@
 //!
 //! The towers of a retiring group are copied from in the same way, by their heirs in all the others.
 
+mod arrears;
 mod diaries;
 mod grown;
 mod mates;
@@ -16,6 +17,7 @@ mod supplier;
 mod taking;
 mod witnesses;
 
+pub(crate) use arrears::Arrears;
 pub(crate) use mates::Mates;
 pub(crate) use offers::MAX_OFFERS;
 pub use offers::{Offer, Reply};

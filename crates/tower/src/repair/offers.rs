@@ -81,7 +81,8 @@ pub(crate) struct Offerer {
     mate: TowerId,
     /// For each line, the most urgent first.
     passes: [Pass; 2],
-    unanswered: VecDeque<(Line, Vec<Offered>)>,
+    /// Each with its line, and when it left.
+    unanswered: VecDeque<(Line, u64, Vec<Offered>)>,
     has_ended: bool,
 }
 
@@ -106,6 +107,15 @@ impl Pass {
 impl Offerer {
     pub fn new(mate: TowerId) -> Self {
         Self { mate, passes: Default::default(), unanswered: VecDeque::new(), has_ended: false }
+    }
+
+    pub fn mate(&self) -> TowerId {
+        self.mate
+    }
+
+    /// The mate may have lost what it has taken.
+    pub fn repeat_all(&mut self) {
+        self.passes = Default::default();
     }
 
     /// Gives the last word, once for each link.
@@ -160,7 +170,7 @@ impl Offerer {
                 offers.push(Offer { name, ticket, run, shares });
             }
             if !offers.is_empty() {
-                self.unanswered.push_back((line, names));
+                self.unanswered.push_back((line, now_ms, names));
                 return Ok(Some(offers));
             }
         }
@@ -168,17 +178,22 @@ impl Offerer {
     }
 
     /// One mate's word drops nothing. A record goes once all `mates` have declined it.
+    /// `on_settled` gets each that the mate needs no further offer of, and when this one left.
     pub fn hear<S: Store>(
         &mut self,
         archive: &mut Archive<S>,
         (now_ms, mates): (u64, usize),
         replies: Vec<Reply>,
+        mut on_settled: impl FnMut(&ShelfName, u64),
     ) -> Result<()> {
-        let Some((line, offered)) = self.unanswered.pop_front() else { return Ok(()) };
+        let Some((line, offered_ms, offered)) = self.unanswered.pop_front() else { return Ok(()) };
         let replies = replies.into_iter().chain(std::iter::repeat(Reply::NotNow));
         for (Offered { name, state, is_bare }, reply) in offered.into_iter().zip(replies) {
             if archive.keyless.state(&name) != Some(state) {
                 continue;
+            }
+            if !matches!(reply, Reply::NotNow) {
+                on_settled(&name, offered_ms);
             }
             let (pass, retry_ms) =
                 (&mut self.passes[line as usize], now_ms + RETRY_MS[line as usize]);

@@ -5,7 +5,7 @@ use tallyfern_wire::{Height, StateNumber, TowerId};
 
 use super::diaries::{self, DiarySupplier};
 use super::grown::Grown;
-use super::{FromMate, MAX_OFFERS, MAX_SHELVES, Offer, PAGE_BYTES, Reply, ToMate};
+use super::{Arrears, FromMate, MAX_OFFERS, MAX_SHELVES, Offer, PAGE_BYTES, Reply, ToMate};
 use crate::archive::{Archive, ShelfName};
 use crate::store::{Result, Store};
 
@@ -21,6 +21,7 @@ pub(crate) struct Supplier {
     grown: Grown<ShelfName>,
     diaries: DiarySupplier,
     has_listed_diaries_last: bool,
+    arrears: Arrears,
 }
 
 /// A pass over all shelves.
@@ -38,11 +39,16 @@ impl Supplier {
             grown: Grown::new(),
             diaries: DiarySupplier::new(),
             has_listed_diaries_last: false,
+            arrears: Arrears::default(),
         }
     }
 
-    pub fn for_mate(mate: TowerId, start: u8) -> Self {
-        Self { mate: Some(mate), ..Self::for_heir(start) }
+    pub fn for_mate(mate: TowerId, start: u8, arrears: Arrears) -> Self {
+        Self { mate: Some(mate), arrears, ..Self::for_heir(start) }
+    }
+
+    pub fn arrears_mut(&mut self) -> &mut Arrears {
+        &mut self.arrears
     }
 
     pub fn mate(&self) -> Option<TowerId> {
@@ -135,6 +141,7 @@ impl Supplier {
         }
         // An heir cannot open this group's claim records, so it has all only once no key can come.
         more |= self.is_for_heir() && (!archive.totals.is_sealed || archive.keyless.awaits_keys());
+        more |= self.arrears.are_left(archive)?;
         let (more, since) = (more || self.diaries.has_backlog(), archive.totals.records_since);
         Ok(FromMate::Listing { shelves, more, since })
     }
@@ -170,7 +177,7 @@ mod tests {
     #[test]
     fn shelves_that_keep_growing_do_not_hide_anothers_growth() {
         let mut archive = Archive::open(MemoryStore::default(), Quotas::UNLIMITED).unwrap();
-        let mut supplier = Supplier::for_mate(TowerId(1), 0);
+        let mut supplier = Supplier::for_mate(TowerId(1), 0, Arrears::default());
         supplier.list(&mut archive, 0).unwrap();
         let name =
             |tag| ShelfName { tag: Tag([tag; 16]), writer: Writer::Stamp(VerifyKey([0; 32])) };

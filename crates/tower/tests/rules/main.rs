@@ -21,6 +21,7 @@ mod late_starts;
 mod lookups;
 mod pins;
 mod quotas;
+mod refills;
 mod relisting;
 mod repair;
 mod rig;
