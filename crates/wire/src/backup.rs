@@ -8,6 +8,7 @@ use crate::codec::{self, DecodeError};
 use crate::crypto::{Secret, digest};
 use crate::diary::PageId;
 use crate::forwarding::Forwarding;
+use crate::limits::MAX_HOLDS;
 use crate::payment::{Face, Letter};
 use crate::tower::Ticket;
 use crate::{Amount, PaymentHash, StateNumber};
@@ -22,7 +23,16 @@ pub const MAX_LABEL_BYTES: usize = 29
     + crate::sale::MAX_SLIP_BYTES;
 /// For one payment: its channel's, and those of attempts to splice that.
 pub const MAX_RECEIPTS: usize = 4;
-pub const MAX_BACKUP_BYTES: usize = 4 << 20;
+/// It holds a channel's state and all the payments that a relay keeps for that channel, with the
+/// longest labels and all their receipts.
+pub const MAX_BACKUP_BYTES: usize = 16 << 20;
+const _: () = {
+    let (sent, receipt, hold) = (64 + MAX_LABEL_BYTES, 50, 256);
+    assert!(MAX_HOLDS * (2 * (sent + MAX_RECEIPTS * receipt) + hold) <= MAX_BACKUP_BYTES);
+};
+/// What one call brings. The phone then dials again for the rest, so no link's queue overflows, and
+/// the relay keeps nothing in between.
+pub const BACKUP_PORTION_BYTES: usize = 3 << 19;
 /// The latest. A phone can have its relay close any number.
 pub const MAX_BACKUP_CHANNELS: usize = 32;
 

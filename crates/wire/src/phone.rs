@@ -234,7 +234,7 @@ pub enum ToPhone {
     Welcome(ChannelStatus),
     Pong,
     Directory(Box<SignedDirectory>),
-    /// The parts of a `Backup`, in order. The welcome follows the last.
+    /// The parts of a `Backup`, in order. The welcome follows the last, and `ComeBack` a portion.
     BackupPart(#[serde(with = "serde_bytes")] Vec<u8>),
     Ticket(Box<Ticket>),
     Open(Box<Open>),
@@ -326,6 +326,7 @@ pub enum ToPhone {
     /// greeting, it has the hello in its line.
     Busy(u16),
     /// Alone in its frame, in place of a greeting: the line is full. Dial again in this many milliseconds.
+    /// In place of a welcome, after parts of a backup: dial again for the rest.
     ComeBack(u16),
     /// Answers `WantPromise` once the payee's relay has the letter, unless the payment ends first.
     Promise(PaymentHash, Box<Promise>),

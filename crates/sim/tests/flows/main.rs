@@ -21,6 +21,7 @@ mod grants;
 mod handovers;
 mod histories;
 mod interrupted;
+mod large_backups;
 mod last_words;
 mod later_releases;
 mod liquidity;

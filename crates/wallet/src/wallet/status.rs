@@ -141,6 +141,14 @@ impl Wallet {
             .filter(move |it| !has_found_money && self.parts.recovery.unasked.contains_key(it))
     }
 
+    /// One that is in service, and without whose backup the wallet cannot tell what it has paid.
+    fn relay_whose_backup_is_missed(&self) -> Option<RelayId> {
+        self.parts.recovery.unasked_relays().find(|&relay| {
+            !self.parts.directory.status(relay).has_ended()
+                && self.doubts_of_history().has(Doubt::SilentRelay(relay))
+        })
+    }
+
     /// Those that are retired or abandoned, and have not answered since the restore. Nothing waits
     /// for them, as they may be gone for good. But one that is only down may have the channel.
     pub fn unanswered_ended_relays(&self) -> impl Iterator<Item = RelayId> {
@@ -185,6 +193,7 @@ impl Wallet {
     pub fn lasting_obstacle(&self) -> Option<Obstacle> {
         let shut_in = Some(self.parts.unopened.shut_in()).filter(|&count| count > 0);
         let silent = self.silent_relay().or_else(|| self.hoped_for_relays().next());
+        let silent = silent.or_else(|| self.relay_whose_backup_is_missed());
         (silent.map(Obstacle::Unanswered).or(shut_in.map(Obstacle::Locked)))
             .or(self.parts.backups().withdrawal_awaits_page().then_some(Obstacle::Withdrawal))
             .or(self.parts.backups().owes_history().then_some(Obstacle::History))

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use serde::Serialize;
+use tallyfern_net::Limits;
 use tallyfern_wire::backup::{
-    Backup, BackupEnd, BackupStart, ChannelBackup, MAX_BACKUP_BYTES, MAX_BACKUP_CHANNELS,
-    SentBackup,
+    BACKUP_PORTION_BYTES, Backup, BackupEnd, BackupStart, ChannelBackup, MAX_BACKUP_BYTES,
+    MAX_BACKUP_CHANNELS, SentBackup,
 };
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::{ConnectionId, PaymentHash, PhoneId, Tag, codec};
@@ -17,6 +18,11 @@ use crate::parts::channels::Party;
 const BACKUP_PART_BYTES: usize = tallyfern_wire::limits::SMALL_FRAME_BYTES;
 /// What the lengths of its lists, and its `cut`, can grow by.
 const LENGTHS_BYTES: usize = 8 * (MAX_BACKUP_CHANNELS + 1);
+// A greeting also has a directory, and each frame a few bytes more.
+const _: () = assert!(
+    BACKUP_PORTION_BYTES + BACKUP_PORTION_BYTES / 32 + Limits::phones().max_frame_bytes
+        <= Limits::phones().max_queued_bytes
+);
 
 /// The bytes that a backup has left. A phone takes no longer one.
 struct BytesLeft(usize);
@@ -65,10 +71,16 @@ impl SendBackupHandler<'_> {
         end.cut = end.cut.max(cut.max());
         let backup = codec::encode(&(backup, end));
         let rest = had.and_then(|start| start.rest_of(&backup));
+        let session = &mut self.sessions[&connection];
         if rest.is_some() {
-            self.sessions[&connection].tell(&ToPhone::BackupResumed);
+            session.tell(&ToPhone::BackupResumed);
         }
-        parts(rest.unwrap_or(&backup)).for_each(|part| self.sessions[&connection].tell(&part));
+        let rest = rest.unwrap_or(&backup);
+        let portion = rest.get(..BACKUP_PORTION_BYTES).unwrap_or(rest);
+        parts(portion).for_each(|part| session.tell(&part));
+        if portion.len() < rest.len() {
+            session.note_more_backup();
+        }
     }
 
     /// All that a halted relay vouches for: the phone's channel, whose exit is good in any state.

@@ -3,13 +3,13 @@
 //! Any relay may have a close of the phone's, or a channel that another phone opened with its words.
 
 use tallyfern_channel::Violation;
-use tallyfern_wire::backup::BackupStart;
 use tallyfern_wire::forwarding::Bucket;
+use tallyfern_wire::frame;
 use tallyfern_wire::phone::{Hello, ToPhone};
-use tallyfern_wire::{RelayId, frame};
 
 use crate::borrows::FetchBackupsHandler;
 use crate::io::{Event, LinkId, Output};
+use crate::parts::recovery::backup_fetch::Call;
 use crate::timing::BACKUP_PATIENCE_MS;
 
 impl FetchBackupsHandler<'_> {
@@ -30,7 +30,8 @@ impl FetchBackupsHandler<'_> {
                 && !self.backup_fetch.is_calling(relay)
                 && self.effects.is_due(self.context, at_ms)
             {
-                self.call(relay);
+                let start = self.backup_starts.of(relay).to_vec();
+                self.dial(Call::new(relay, start, self.context.now_ms()));
             }
         }
     }
@@ -47,7 +48,8 @@ impl FetchBackupsHandler<'_> {
         }
     }
 
-    fn call(&mut self, relay: RelayId) {
+    fn dial(&mut self, call: Call) {
+        let relay = call.relay();
         // A relay has one session for each phone.
         if relay == self.conversation().dialled_relay() && self.recovery.restore.is_none() {
             self.flush_link().redial();
@@ -56,8 +58,6 @@ impl FetchBackupsHandler<'_> {
         let (attempt, directory) =
             (self.attempts.take(self.reserved_attempts), self.directory.serial);
         let generation = self.backups().generation();
-        let start = self.backup_starts.of(relay).to_vec();
-        let backup_start = (!start.is_empty()).then(|| BackupStart::of(&start));
         let is_last = self.recovery.restore.as_ref().is_some_and(|it| it.known_at == Some(relay));
         let own = is_last.then(|| Bucket::of(&self.settings.seed.identity_key().public(), relay));
         let hello = Hello {
@@ -66,14 +66,14 @@ impl FetchBackupsHandler<'_> {
             directory,
             generation,
             restore: true,
-            backup_start,
+            backup_start: call.backup_start(),
             features: self.wake_token.features(),
             ..Hello::default()
         };
 
         let entry = self.directory.relay(relay).expect("relays keep their numbers");
         self.effects.dial_relay(link, entry, self.settings.seed.link_key().into(), &hello);
-        self.backup_fetch.on_dial(link, relay, start, since_ms);
+        self.backup_fetch.on_dial(link, call);
         self.visit_old_relays().skip_called_relays();
         self.effects.is_due(self.context, since_ms + BACKUP_PATIENCE_MS);
     }
@@ -94,9 +94,8 @@ impl FetchBackupsHandler<'_> {
             self.effects.emit(Event::Trouble(format!("{relay} broke the protocol: {cause}")));
             self.fail_call(link);
         }
-        let start = self.backup_fetch.heard_on(link);
-        if let Some(start) = start.filter(|it| self.backup_starts.is_worth_keeping(relay, it)) {
-            self.backup_starts.keep(relay, start.clone());
+        if let Some(start) = self.backup_fetch.start_to_keep(link) {
+            self.backup_starts.keep(relay, start);
         }
     }
 
@@ -136,6 +135,16 @@ impl FetchBackupsHandler<'_> {
                 ToPhone::Stale(last) => {
                     self.attempts.skip(self.reserved_attempts, last);
                     self.fail_call(link);
+                    break;
+                }
+                ToPhone::ComeBack(_) => {
+                    match self.backup_fetch.end_portion(link) {
+                        Some(call) => {
+                            self.effects.output(Output::Close { link });
+                            self.dial(call);
+                        }
+                        None => self.fail_call(link),
+                    }
                     break;
                 }
                 ToPhone::Welcome(_) => {

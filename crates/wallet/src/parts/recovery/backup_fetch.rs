@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tallyfern_channel::{Violation, require};
 use tallyfern_wire::RelayId;
-use tallyfern_wire::backup::MAX_BACKUP_BYTES;
+use tallyfern_wire::backup::{BACKUP_PORTION_BYTES, BackupStart, MAX_BACKUP_BYTES};
 
 use crate::backoff::Pauses;
 use crate::effects::Effects;
@@ -16,6 +16,8 @@ const AT_ONCE: usize = 8;
 const MS_PER_BYTE: u64 = 4;
 /// More than a frame with one part of a backup.
 const MAX_ANNOUNCED_BYTES: u32 = 12_000;
+/// With no pause. A backup begins again if its start has changed between two portions.
+const MAX_PORTIONS: usize = 2 * MAX_BACKUP_BYTES.div_ceil(BACKUP_PORTION_BYTES);
 
 #[derive(Default)]
 pub(crate) struct BackupFetch {
@@ -70,22 +72,33 @@ impl BackupFetch {
         calls.any(|call| call.heard_bytes > 0 || call.announced_bytes > 0)
     }
 
-    pub fn on_dial(&mut self, link: LinkId, relay: RelayId, start: Vec<u8>, since_ms: u64) {
-        let (backup, heard_bytes, announced_bytes) = Default::default();
-        let call = Call { relay, since_ms, start, backup, heard_bytes, announced_bytes };
+    pub fn on_dial(&mut self, link: LinkId, call: Call) {
         self.calls.insert(link, call);
+    }
+
+    /// Ends the link, and gives its call to go on with, if that has brought a whole portion.
+    pub fn end_portion(&mut self, link: LinkId) -> Option<Call> {
+        let Call { backup, portions, .. } = self.call_on(link);
+        (backup.len() >= BACKUP_PORTION_BYTES && *portions < MAX_PORTIONS).then_some(())?;
+        let mut call = self.calls.remove(&link)?;
+        call.start = std::mem::take(&mut call.backup);
+        call.portions += 1;
+        Some(call)
     }
 
     pub fn on_part(&mut self, link: LinkId, part: Vec<u8>) -> Result<(), Violation> {
         let call = self.call_on(link);
         (call.heard_bytes, call.announced_bytes) = (call.heard_bytes + part.len() as u64, 0);
+        if call.backup.is_empty() {
+            call.kept_bytes = 0;
+        }
         call.backup.extend(part);
         require(call.backup.len() <= MAX_BACKUP_BYTES, "a backup is too long")
     }
 
     pub fn on_resumed(&mut self, link: LinkId) -> Result<(), Violation> {
         let call = self.call_on(link);
-        require(call.heard_bytes == 0, "a backup is resumed in its middle")?;
+        require(call.backup.is_empty(), "a backup is resumed in its middle")?;
         call.backup.append(&mut call.start);
         Ok(())
     }
@@ -110,9 +123,14 @@ impl BackupFetch {
         self.calls[&link].since_ms
     }
 
-    /// The start of a backup, once the relay has sent any of it.
-    pub fn heard_on(&self, link: LinkId) -> Option<&Vec<u8>> {
-        self.calls.get(&link).filter(|call| call.heard_bytes > 0).map(|call| &call.backup)
+    /// The start of a backup, each time that it has grown by an eighth. So the writes add up to a few
+    /// times its length.
+    pub fn start_to_keep(&mut self, link: LinkId) -> Option<Vec<u8>> {
+        let call = self.calls.get_mut(&link)?;
+        (call.backup.len() > call.kept_bytes + call.kept_bytes / 8).then(|| {
+            call.kept_bytes = call.backup.len();
+            call.backup.clone()
+        })
     }
 
     /// Ends the call, and puts the next one to its relay off.
@@ -141,7 +159,8 @@ impl BackupFetch {
     }
 }
 
-struct Call {
+/// It takes one link for each portion.
+pub(crate) struct Call {
     relay: RelayId,
     since_ms: u64,
     /// What the hello said that the phone has, until the relay goes on from it.
@@ -151,4 +170,24 @@ struct Call {
     heard_bytes: u64,
     /// Of the frame that is on its way.
     announced_bytes: u32,
+    /// How much of the backup's start the wallet has stored.
+    kept_bytes: usize,
+    /// Those that have come whole.
+    portions: usize,
+}
+
+impl Call {
+    pub fn new(relay: RelayId, start: Vec<u8>, since_ms: u64) -> Self {
+        let (kept_bytes, (backup, heard_bytes, announced_bytes, portions)) =
+            (start.len(), Default::default());
+        Self { relay, since_ms, start, backup, heard_bytes, announced_bytes, kept_bytes, portions }
+    }
+
+    pub fn relay(&self) -> RelayId {
+        self.relay
+    }
+
+    pub fn backup_start(&self) -> Option<BackupStart> {
+        (!self.start.is_empty()).then(|| BackupStart::of(&self.start))
+    }
 }

@@ -16,12 +16,6 @@ impl BackupStarts {
         self.0.get(&relay).map_or(&[], Vec::as_slice)
     }
 
-    /// Only once it has grown by an eighth, so that the writes add up to a few times its length.
-    pub fn is_worth_keeping(&self, relay: RelayId, start: &[u8]) -> bool {
-        let kept = self.of(relay);
-        start.len() > kept.len() + kept.len() / 8 || !start.starts_with(kept)
-    }
-
     /// All together are no longer than one backup can be. The longest gives way, as it may be endless.
     pub fn keep(&mut self, relay: RelayId, start: Vec<u8>) {
         self.0.insert(relay, start);

@@ -6,7 +6,7 @@ use tallyfern_wire::{RelayId, TowerId};
 use super::parts_at;
 use crate::io::{ChainAnswer, LinkId};
 use crate::parts::diary::reader::Reader;
-use crate::parts::recovery::backup_fetch::BackupFetch;
+use crate::parts::recovery::backup_fetch::{BackupFetch, Call};
 use crate::parts::relays::directory_lookup::{DirectoryLookup, Source};
 use crate::parts::relays::visits::Visits;
 
@@ -16,7 +16,7 @@ const RELAY: RelayId = RelayId(0);
 fn a_relay_that_gives_no_backup_is_called_ever_more_rarely() {
     let mut fetch = BackupFetch::default();
     let pauses_ms = [1, 2, 3, 4, 5, 6].map(|link| {
-        fetch.on_dial(LinkId(link), RELAY, Vec::new(), 0);
+        fetch.on_dial(LinkId(link), Call::new(RELAY, Vec::new(), 0));
         assert_eq!(fetch.fail(LinkId(link), 0), Some(RELAY));
         fetch.not_before_ms(RELAY)
     });
@@ -26,7 +26,7 @@ fn a_relay_that_gives_no_backup_is_called_ever_more_rarely() {
 #[test]
 fn a_backup_is_resumed_only_before_its_first_part() {
     let (mut fetch, link) = (BackupFetch::default(), LinkId(1));
-    fetch.on_dial(link, RELAY, vec![1, 2], 0);
+    fetch.on_dial(link, Call::new(RELAY, vec![1, 2], 0));
     fetch.on_resumed(link).unwrap();
     fetch.on_part(link, vec![3]).unwrap();
     assert!(fetch.on_resumed(link).is_err());
