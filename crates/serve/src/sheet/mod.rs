@@ -108,7 +108,15 @@ fn find_heading(text: &str) -> Result<(Heading, u8, impl Iterator<Item = Cells<'
         ));
     };
     let unclear = |cause| Refusal::invalid(format!("the heading in row {} {cause}", row.number()));
-    Ok((Heading::read(&row).map_err(unclear)?, delimiter, rest))
+    let heading = Heading::read(&row).map_err(unclear)?;
+    let mut above = table(text, delimiter).take_while(|it| it.number() < row.number());
+    if let Some(stray) = above.find(|it| it.may_pay(heading.invoice, heading.amount)) {
+        return Err(unclear(format!(
+            "stands below row {}, which looks like a payment. Move the heading above all payments",
+            stray.number()
+        )));
+    }
+    Ok((heading, delimiter, rest))
 }
 
 struct Sheet<'a> {

@@ -48,6 +48,11 @@ impl Cells<'_> {
             && !has_digits(self.get(payee), 5)
     }
 
+    /// Whether it could be a payment under a heading with these columns, even a mistyped one.
+    pub fn may_pay(&self, payee: usize, amount: usize) -> bool {
+        has_digits(self.get(payee), 5) && !self.get(amount).is_empty()
+    }
+
     pub fn has_invoice(&self) -> bool {
         self.filled.iter().any(|cell| mentions_invoice(cell))
     }

@@ -112,3 +112,15 @@ fn every_faulty_row_is_named() {
     let refusal = rows(text, None).unwrap_err();
     assert_eq!(refusal.rows().iter().map(|it| it.row).collect::<Vec<_>>(), [2, 4, 5, 6, 7]);
 }
+
+#[test]
+fn a_row_above_the_heading_is_a_title_only_if_it_could_be_no_payment() {
+    let below = "name,phone,amount (KES)\nZoe,0712345679,50\n";
+    for above in ["Amina,0712345678,50", "Wages\nAmina,523456,KES 50", "Amina,2.54712E+11,n/a"] {
+        let refusal = numbers(&format!("{above}\n{below}")).unwrap_err().to_string();
+        assert!(refusal.contains("Move the heading above all payments"), "{above}: {refusal}");
+    }
+    for title in ["Wages,week,42", "Tel,0712345678", "0712345678,,2027"] {
+        assert_eq!(numbers(&format!("{title}\n{below}")).unwrap(), ["0712345679"], "{title}");
+    }
+}
