@@ -18,7 +18,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet, yield_now};
 use tokio::time::{sleep, timeout};
 
-const MAX_CONNECTIONS: usize = 64;
+const MAX_ASKERS: usize = 64;
+/// Each of an import's workers can be between its connecting and its request.
+const MAX_SILENT: usize = 256;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 /// A connection carries one request, and gets this long in all.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,23 +34,29 @@ pub trait Handler: Send + Sync + 'static {
     fn answer(&self, request: Request) -> impl Future<Output = Answer> + Send;
 }
 
-/// A newcomer always gets a place: that of the oldest caller that has not asked, or else the oldest.
+/// No caller that has asked is dropped: while [`MAX_ASKERS`] are answered, the others wait in the
+/// listener's queue. A newcomer takes the place of the oldest of [`MAX_SILENT`] that have not asked.
 pub async fn serve(listener: TcpListener, handler: Arc<impl Handler>) {
     let mut tasks = JoinSet::new();
-    let mut callers = VecDeque::<(AbortHandle, Arc<AtomicBool>)>::new();
+    let mut silent = VecDeque::<(AbortHandle, Arc<AtomicBool>)>::new();
     loop {
         let Ok((stream, _)) = listener.accept().await else {
             sleep(ACCEPT_RETRY_DELAY).await;
             continue;
         };
-        while tasks.try_join_next().is_some() {}
-        callers.retain(|(task, _)| !task.is_finished());
-        if callers.len() >= MAX_CONNECTIONS {
-            let silent = callers.iter().position(|(_, asked)| !asked.load(Ordering::Relaxed));
-            callers.remove(silent.unwrap_or(0)).expect("it is full").0.abort();
+        loop {
+            while tasks.try_join_next().is_some() {}
+            silent.retain(|(task, asked)| !task.is_finished() && !asked.load(Ordering::Relaxed));
+            if tasks.len() < silent.len() + MAX_ASKERS {
+                break;
+            }
+            tasks.join_next().await;
+        }
+        if silent.len() >= MAX_SILENT {
+            silent.pop_front().expect("it is full").0.abort();
         }
         let asked = Arc::new(AtomicBool::new(false));
-        callers.push_back((tasks.spawn(converse(stream, handler.clone(), asked.clone())), asked));
+        silent.push_back((tasks.spawn(converse(stream, handler.clone(), asked.clone())), asked));
         // Its request is read before a burst behind it can take its place.
         yield_now().await;
     }
@@ -103,7 +111,7 @@ mod tests {
         tokio::spawn(serve(listener, handler.clone()));
         let (mut askers, mut silent) = (Vec::new(), Vec::new());
         for _ in 0..2 {
-            for _ in 0..100 {
+            for _ in 0..MAX_SILENT + 36 {
                 silent.push(TcpStream::connect(address).await.unwrap());
             }
             let mut asker = TcpStream::connect(address).await.unwrap();
@@ -113,6 +121,26 @@ mod tests {
                 _ = asker.read_u8() => panic!("it was turned away"),
             }
             askers.push(asker);
+        }
+        handler.allowed.add_permits(askers.len());
+        for mut asker in askers {
+            let mut answer = String::new();
+            asker.read_to_string(&mut answer).await.unwrap();
+            assert!(answer.starts_with("HTTP/1.1 200"), "{answer:?}");
+        }
+    }
+
+    #[tokio::test]
+    async fn more_callers_than_places_are_all_answered() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let handler = Arc::new(Slow { asked: Semaphore::new(0), allowed: Semaphore::new(0) });
+        tokio::spawn(serve(listener, handler.clone()));
+        let mut askers = Vec::new();
+        for _ in 0..MAX_ASKERS + 36 {
+            askers.push(TcpStream::connect(address).await.unwrap());
+            askers.last_mut().unwrap().write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+            sleep(Duration::from_millis(1)).await;
         }
         handler.allowed.add_permits(askers.len());
         for mut asker in askers {
