@@ -11,11 +11,13 @@ use tallyfern_wire::name::Name;
 use tallyfern_wire::number::Number;
 use tallyfern_wire::request::PaymentRequest;
 
-use crate::Backup;
+use crate::asked::Asked;
+use crate::country::check_written_plainly;
 use crate::folder::Config;
+use crate::{Backup, history};
 
 pub(crate) const FILE: &str = "numbers.db";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// `holder` is the wallet's link key. `asked` has the numbers that each caller has looked up, by day.
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS numbers (
@@ -48,6 +50,7 @@ const SCHEMA: &str = "
     ) STRICT, WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS seats_due ON seats (relay) WHERE is_due;
     CREATE TABLE IF NOT EXISTS changes (count INTEGER NOT NULL, birth BLOB NOT NULL) STRICT;
+    CREATE TABLE IF NOT EXISTS history (count INTEGER PRIMARY KEY, nonce BLOB NOT NULL) STRICT;
     INSERT INTO changes SELECT 0, x'' WHERE NOT EXISTS (SELECT * FROM changes);";
 /// Each question counts its caller's rows of the day.
 const MAX_LOOKUPS_A_DAY: u32 = 100_000;
@@ -60,6 +63,8 @@ pub enum BookError {
     Invalid(String),
     #[error("{0} belongs to another wallet. If it has changed hands, say so with `replace`")]
     Taken(Number),
+    #[error("{0:?} and {1:?} are the same, and their entries differ")]
+    Twice(String, String),
     #[error("{0} is not registered")]
     Unlisted(Number),
     #[error("that wallet has no pass")]
@@ -79,6 +84,13 @@ pub enum BookError {
          lack a suspension. Put the latest one back, or run `tallyfern registrar recover`"
     )]
     Old,
+    #[error(
+        "half of the relays must confirm that this book is the latest, and too few answer. Nothing \
+         has changed"
+    )]
+    Unvouched,
+    #[error("the change is made, but too few relays have confirmed it. Repeat it")]
+    Unconfirmed,
 }
 
 pub(crate) fn invalid(cause: impl ToString) -> BookError {
@@ -86,7 +98,7 @@ pub(crate) fn invalid(cause: impl ToString) -> BookError {
 }
 
 /// What the operator says of a number, once it has checked the customer.
-#[derive(Clone, Default, Deserialize)]
+#[derive(Clone, Default, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NewEntry {
     pub invoice: String,
@@ -125,21 +137,25 @@ impl Book {
 
     pub(crate) fn open(folder: &Path, config: Config) -> Result<Self, BookError> {
         let mut book = Self::open_unchecked(folder, config)?;
-        book.check_mark().map(|()| book)
+        book.raise_mark().map(|()| book)
     }
 
     /// A lost file is not made anew, as an empty book would call every number unknown.
     pub(crate) fn open_unchecked(folder: &Path, config: Config) -> Result<Self, BookError> {
-        let connection =
+        let mut connection =
             Connection::open_with_flags(folder.join(FILE), OpenFlags::SQLITE_OPEN_READ_WRITE)?;
         connection.busy_timeout(LOCK_WAIT)?;
         connection.pragma_update(None, "synchronous", "FULL")?;
         match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
-            VERSION => Ok(Self { connection, config, folder: folder.into() }),
-            other => Err(invalid(format!(
-                "it has format version {other}, and this release reads version {VERSION}"
-            ))),
+            VERSION => {}
+            1 => migrate(&mut connection)?,
+            other => {
+                return Err(invalid(format!(
+                    "it has format version {other}, and this release reads up to version {VERSION}"
+                )));
+            }
         }
+        Ok(Self { connection, config, folder: folder.into() })
     }
 
     /// For a connection that only counts look-ups: a power cut may forget the last of those.
@@ -167,7 +183,9 @@ impl Book {
     /// Stores all or none, on the disk. Tells how many numbers are new.
     pub fn put_all(&mut self, entries: &[(Number, NewEntry)]) -> Result<usize, BookError> {
         let check = |(number, new): &(Number, NewEntry)| {
-            self.check(new).map_err(|cause| invalid(format!("{number}: {cause}")))
+            check_written_plainly(*number)
+                .and_then(|()| self.check(new))
+                .map_err(|cause| invalid(format!("{number}: {cause}")))
         };
         let checked = entries.iter().map(check).collect::<Result<Vec<_>, _>>()?;
         self.change(|writing| {
@@ -215,44 +233,43 @@ impl Book {
         }))
     }
 
-    /// `None` for each number past the caller's limit. One that it has asked for today is free, so
-    /// that neither a repeated payroll nor a replayed hello uses the limit up.
+    /// `None` for each number past the caller's limit.
     pub(crate) fn look_up(
         &mut self,
-        caller: PhoneId,
-        numbers: &[Number],
+        asked: &mut Asked,
+        (caller, numbers): (PhoneId, &[Number]),
         now_ms: u64,
     ) -> Result<Vec<Option<Option<Row>>>, BookError> {
-        let (day, Config { lookups_a_day, strangers_lookups_a_day, .. }) =
-            (now_ms / DAY_MS, &self.config);
-        let book = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        let own_limit: Option<u32> = book
+        let Config { lookups_a_day, strangers_lookups_a_day, .. } = &self.config;
+        let book = self.connection.transaction()?;
+        let own_limit: Option<usize> = book
             .prepare_cached("SELECT max(ifnull(lookups_a_day, ?)) FROM numbers WHERE holder = ?")?
             .query_row(params![lookups_a_day, caller.0], |row| row.get(0))?;
-        let (caller, limit) =
-            own_limit.map_or((&[][..], *strangers_lookups_a_day), |it| (&caller.0[..], it));
-        let mut used: u32 = book
-            .prepare_cached("SELECT count(*) FROM asked WHERE day = ? AND caller = ?")?
-            .query_row(params![day, caller], |row| row.get(0))?;
-        let mut answers = Vec::new();
-        for &number in numbers {
-            let row = params![day, caller, number.digits()];
-            let query = "SELECT 1 FROM asked WHERE (day, caller, number) = (?, ?, ?)";
-            let is_repeat = book.prepare_cached(query)?.exists(row)?;
-            let is_allowed = is_repeat || used < limit;
-            if is_allowed && !is_repeat {
-                used += 1;
-                book.prepare_cached("INSERT INTO asked VALUES (?, ?, ?)")?.execute(row)?;
-            }
-            answers.push(is_allowed.then(|| read(&book, number)).transpose()?);
+        let strangers = (Vec::new(), *strangers_lookups_a_day as usize);
+        let (caller, limit) = own_limit.map_or(strangers, |it| (caller.0.to_vec(), it));
+        let admitted = asked.admit(&book, (&(now_ms / DAY_MS, caller), limit), numbers)?;
+        let answer = |(&number, is_admitted): (_, bool)| {
+            is_admitted.then(|| Ok(read(&book, number)?.map(|(row, _)| row))).transpose()
+        };
+        let answers = numbers.iter().zip(admitted).map(answer).collect();
+        drop(book);
+        self.check_mark()?;
+        if let Err(error) = asked.store(&mut self.connection) {
+            tracing::warn!(%error, "look-ups are counted in memory, as the book takes no writes");
         }
-        // Each question clears more of the past days than it adds.
-        let clear = "DELETE FROM asked WHERE (day, caller, number) IN
-            (SELECT * FROM asked WHERE day < ? LIMIT ?)";
-        book.prepare_cached(clear)?.execute(params![day, 4 * numbers.len()])?;
-        book.commit()?;
-        Ok(answers.into_iter().map(|it| it.map(|found| found.map(|(row, _)| row))).collect())
+        answers
     }
+}
+
+fn migrate(book: &mut Connection) -> Result<(), BookError> {
+    let book = book.transaction_with_behavior(TransactionBehavior::Immediate)?;
+    // Another process may have come first.
+    if book.pragma_query_value(None, "user_version", |row| row.get::<_, u8>(0))? < VERSION {
+        book.execute_batch(SCHEMA)?;
+        history::note_change(&book)?;
+        book.pragma_update(None, "user_version", VERSION)?;
+    }
+    Ok(book.commit()?)
 }
 
 fn read(book: &Connection, number: Number) -> Result<Option<(Row, Option<u32>)>, BookError> {
@@ -271,16 +288,22 @@ mod tests {
     use super::*;
     use crate::dialling_of;
 
-    #[test]
-    fn strangers_share_one_limit_however_many_keys_they_make_and_it_ends_with_the_day() {
+    fn empty_book() -> (tempfile::TempDir, Book) {
         let dir = tempfile::tempdir().unwrap();
         let config = Config::new(VerifyKey([1; 32]), "a:1", dialling_of("KE").unwrap());
         Book::create(dir.path(), config.clone()).unwrap();
-        let mut book = Book::open(dir.path(), config).unwrap();
+        let book = Book::open(dir.path(), config).unwrap();
+        (dir, book)
+    }
+
+    #[test]
+    fn strangers_share_one_limit_however_many_keys_they_make_and_it_ends_with_the_day() {
+        let (_dir, mut book) = empty_book();
+        let mut asked = Asked::default();
         let mut answered = |key: u8, first: u32, day: u64| {
             let numbers = (first..first + 256).map(|it| book.number(&format!("5{it:05}")).unwrap());
             let numbers = Vec::from_iter(numbers);
-            book.look_up(DhPublic([key; 32]), &numbers, day * DAY_MS)
+            book.look_up(&mut asked, (DhPublic([key; 32]), &numbers), day * DAY_MS)
                 .unwrap()
                 .iter()
                 .flatten()
@@ -291,5 +314,43 @@ mod tests {
         assert_eq!([answered(9, 0, 1), answered(9, 9000, 2)], [256, 256]);
         let rows = book.connection.query_row("SELECT count(*) FROM asked", [], |row| row.get(0));
         assert_eq!(rows, Ok(256));
+    }
+
+    #[test]
+    fn a_full_disk_stops_no_look_up_and_lifts_no_limit() {
+        let (_dir, mut book) = empty_book();
+        book.connection.pragma_update(None, "max_page_count", 1).unwrap();
+        let numbers = (0..1200).map(|it| book.number(&format!("5{it:05}")).unwrap());
+        let (numbers, mut asked) = (Vec::from_iter(numbers), Asked::default());
+        let mut answered = |book: &mut Book, numbers| {
+            let answers = book.look_up(&mut asked, (DhPublic([1; 32]), numbers), DAY_MS);
+            answers.unwrap().iter().flatten().count()
+        };
+        let stored = |book: &Book| {
+            book.connection.query_row("SELECT count(*) FROM asked", [], |row| row.get(0))
+        };
+        assert_eq!(
+            [&numbers[..900], &numbers[900..]].map(|it| answered(&mut book, it)),
+            [900, 100]
+        );
+        assert_eq!(stored(&book), Ok(0));
+        book.connection.pragma_update(None, "max_page_count", 1 << 20).unwrap();
+        assert_eq!(answered(&mut book, &numbers), 1000);
+        assert_eq!(stored(&book), Ok(1000));
+    }
+
+    #[test]
+    fn a_backup_that_is_put_into_an_open_book_answers_nothing_and_never_catches_up() {
+        let (_dir, mut book) = empty_book();
+        let change = |book: &mut Book| {
+            book.change(|it| Ok(it.execute("UPDATE changes SET count = count", [])?))
+        };
+        change(&mut book).unwrap();
+        book.connection.execute("UPDATE changes SET count = count - 1", []).unwrap();
+        for _ in 0..3 {
+            assert!(matches!(change(&mut book), Err(BookError::Old)));
+            let asking = (DhPublic([1; 32]), &[book.number("523456").unwrap()][..]);
+            assert!(matches!(book.look_up(&mut Asked::default(), asking, 0), Err(BookError::Old)));
+        }
     }
 }

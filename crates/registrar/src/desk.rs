@@ -1,6 +1,5 @@
 //! The HTTP interface, for the operator's own systems. It lists nothing.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use http_body_util::{BodyExt, Limited};
@@ -14,7 +13,8 @@ use tallyfern_wire::pass::PassRules;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
-use crate::{Book, BookError, Folder, NewEntry};
+use crate::bulk::Bulk;
+use crate::{Book, BookError, Folder, NewEntry, Witnesses};
 
 const MAX_BODY_BYTES: usize = 2 << 20;
 const MAX_ENTRIES: usize = 1000;
@@ -25,7 +25,8 @@ impl From<BookError> for (StatusCode, String) {
     fn from(error: BookError) -> Self {
         let status = match error {
             BookError::Invalid(_) => StatusCode::UNPROCESSABLE_ENTITY,
-            BookError::Taken(_) => StatusCode::CONFLICT,
+            BookError::Taken(_) | BookError::Twice(..) => StatusCode::CONFLICT,
+            BookError::Unvouched | BookError::Unconfirmed => StatusCode::SERVICE_UNAVAILABLE,
             BookError::Unlisted(_) | BookError::NoPass => StatusCode::NOT_FOUND,
             BookError::Storage(_) | BookError::Mark(_) | BookError::Copy | BookError::Old => {
                 StatusCode::INTERNAL_SERVER_ERROR
@@ -39,11 +40,21 @@ pub(crate) struct Desk {
     book: Arc<Mutex<Book>>,
     token: String,
     directory: watch::Receiver<Directory>,
+    witnesses: Witnesses,
 }
 
 impl Desk {
-    pub fn open(folder: &Folder, directory: watch::Receiver<Directory>) -> anyhow::Result<Self> {
-        Ok(Self { book: Arc::new(folder.book()?.into()), token: folder.token()?, directory })
+    pub fn open(
+        folder: &Folder,
+        directory: watch::Receiver<Directory>,
+        witnesses: Witnesses,
+    ) -> anyhow::Result<Self> {
+        Ok(Self {
+            book: Arc::new(folder.book()?.into()),
+            token: folder.token()?,
+            directory,
+            witnesses,
+        })
     }
 
     fn admits(&self, request: &Request) -> bool {
@@ -64,14 +75,20 @@ impl Desk {
         let body =
             Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(too_large)?.to_bytes();
         let (book, rules) = (self.book.clone(), self.directory.borrow().policy().passes);
+        let is_change = head.method != "GET";
         let work = move || {
             let path = percent_decode_str(head.uri.path()).decode_utf8_lossy();
             let mut book = book.lock().expect("a panic ends the process");
-            route(&mut book, &rules, head.method.as_str(), &path, &body)
+            let outcome = route(&mut book, &rules, head.method.as_str(), &path, &body);
+            book.check_mark()?;
+            outcome
         };
-        spawn_blocking(work)
-            .await
-            .map_err(|it| (StatusCode::SERVICE_UNAVAILABLE, it.to_string()))?
+        let work = async {
+            spawn_blocking(work)
+                .await
+                .map_err(|it| (StatusCode::SERVICE_UNAVAILABLE, it.to_string()))?
+        };
+        self.witnesses.confirm(is_change, work).await
     }
 }
 
@@ -127,19 +144,14 @@ fn stored(is_new: bool) -> StatusCode {
     if is_new { StatusCode::CREATED } else { StatusCode::OK }
 }
 
-fn parse_many<Key, T: DeserializeOwned>(
+fn parse_many<Key: Ord, T: DeserializeOwned + PartialEq>(
     body: &[u8],
     read_key: impl Fn(&str) -> Result<Key, BookError>,
 ) -> Result<Vec<(Key, T)>, (StatusCode, String)> {
-    let entries: BTreeMap<String, T> = parse(body)?;
+    let entries: Bulk<T> = parse(body)?;
     if entries.len() > MAX_ENTRIES {
         let cause = format!("a call has up to {MAX_ENTRIES} entries");
         return Err((StatusCode::PAYLOAD_TOO_LARGE, cause));
     }
-    let read = |(text, entry): (String, _)| match read_key(&text) {
-        Ok(key) => Ok((key, entry)),
-        Err(cause @ BookError::Storage(_)) => Err(cause.into()),
-        Err(cause) => Err(BookError::Invalid(format!("{text:?}: {cause}")).into()),
-    };
-    entries.into_iter().map(read).collect()
+    Ok(entries.read(read_key)?)
 }

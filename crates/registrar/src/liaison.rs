@@ -73,6 +73,9 @@ impl Liaison {
         let news =
             idle.map(|(&connection, link)| Ok((connection, self.book.news_for(link.relay)?)));
         let mut news = news.collect::<Result<BTreeMap<_, _>, BookError>>()?;
+        if news.values().any(|it| !it.is_empty()) {
+            self.book.check_mark()?;
+        }
         let frame = |(&connection, link): (_, &mut Link)| {
             let news = news.remove(&connection).filter(|it| !it.is_empty())?;
             link.told = news.iter().map(|(told, _)| *told).collect();

@@ -9,16 +9,23 @@ use tallyfern_wire::{PhoneId, codec};
 use tokio::sync::mpsc::Receiver;
 use tokio::task::spawn_blocking;
 
-use crate::{Book, Folder};
+use crate::asked::Asked;
+use crate::{Book, Folder, Witnesses};
+
+/// These share one round trip to the relays.
+const MAX_BATCH: usize = 1024;
 
 pub(crate) struct Lookups {
     book: Book,
     key: SignKey,
+    asked: Asked,
+    witnesses: Witnesses,
 }
 
 impl Lookups {
-    pub fn open(folder: &Folder) -> anyhow::Result<Self> {
-        Ok(Self { book: folder.book()?.without_syncs()?, key: folder.seed()?.identity_key() })
+    pub fn open(folder: &Folder, witnesses: Witnesses) -> anyhow::Result<Self> {
+        let (book, key) = (folder.book()?.without_syncs()?, folder.seed()?.identity_key());
+        Ok(Self { book, key, asked: Asked::default(), witnesses })
     }
 
     pub async fn answer_all(
@@ -27,14 +34,25 @@ impl Lookups {
         mut calls: Receiver<Event>,
     ) -> anyhow::Result<()> {
         let mut events = Vec::new();
-        while calls.recv_many(&mut events, 64).await > 0 {
-            let (events, switchboard) = (std::mem::take(&mut events), switchboard.clone());
+        while calls.recv_many(&mut events, MAX_BATCH).await > 0 {
+            let call = |event| match event {
+                Event::Accepted { connection, peer, hello } => Some((connection, peer, hello)),
+                _ => None,
+            };
+            let calls = Vec::from_iter(events.drain(..).filter_map(call));
+            if calls.is_empty() {
+                continue;
+            }
+            let (is_latest, switchboard) = (self.witnesses.vouch().await, switchboard.clone());
+            if !is_latest {
+                tracing::error!(
+                    "look-ups are refused: the directory does not list this registrar, or too few relays answer"
+                );
+            }
             let answer_these = move || {
-                for event in events {
-                    let Event::Accepted { connection, peer, hello } = event else { continue };
-                    self.answer(peer, &hello)
-                        .into_iter()
-                        .for_each(|it| switchboard.send(connection, it));
+                for (connection, peer, hello) in calls {
+                    let answer = is_latest.then(|| self.answer(peer, &hello)).flatten();
+                    answer.into_iter().for_each(|it| switchboard.send(connection, it));
                     switchboard.close(connection);
                 }
                 self
@@ -48,7 +66,7 @@ impl Lookups {
         let NumbersAsked { numbers } = codec::decode_padded(hello).ok()?;
         (numbers.len() <= MAX_ASKED_NUMBERS).then_some(())?;
         let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).ok()?.as_millis() as u64;
-        let rows = self.book.look_up(caller, &numbers, now_ms);
+        let rows = self.book.look_up(&mut self.asked, (caller, &numbers), now_ms);
         let rows =
             rows.inspect_err(|error| tracing::error!(%error, "a look-up has failed")).ok()?;
         let answer = |(number, row)| match row {

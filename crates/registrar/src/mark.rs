@@ -2,7 +2,8 @@
 //!
 //! The book counts its changes. Its *mark* is an empty file beside it, whose name has the same count,
 //! and whose birth the book records. So a copied folder has no true mark, and a backup that is written
-//! over the files leaves the true one ahead of the book. An image of the whole disk is not noticed.
+//! over the files leaves the true one ahead of the book.
+//! Only the relays can show that the whole disk is old.
 
 use std::fs::{self, File};
 use std::io;
@@ -13,7 +14,7 @@ use tallyfern_wire::birth::Birth;
 use tallyfern_wire::codec;
 
 use crate::book::invalid;
-use crate::{Book, BookError};
+use crate::{Book, BookError, history};
 
 const PREFIX: &str = "mark-";
 
@@ -35,8 +36,9 @@ fn counts_in(folder: &Path) -> io::Result<Vec<u64>> {
     Ok(names.iter().filter_map(|it| it.to_str()?.strip_prefix(PREFIX)?.parse().ok()).collect())
 }
 
-/// Brings the mark up to the book, which a crash can leave ahead. `book` must hold the write lock.
-fn raise(book: &Connection, folder: &Path) -> Result<(), BookError> {
+/// Gives the counts of the mark and of the book, which a crash can leave ahead.
+/// `book` must hold the write lock.
+pub(crate) fn check(book: &Connection, folder: &Path) -> Result<(u64, u64), BookError> {
     let (count, birth): (u64, Vec<u8>) = book
         .prepare_cached("SELECT count, birth FROM changes")?
         .query_row([], |it| it.try_into())?;
@@ -46,10 +48,13 @@ fn raise(book: &Connection, folder: &Path) -> Result<(), BookError> {
         return Err(BookError::Old);
     } else if !birth.may_be(Birth::of(&File::open(path_of(folder, marked))?)?) {
         return Err(BookError::Copy);
-    } else if marked < count {
-        fs::rename(path_of(folder, marked), path_of(folder, count))?;
     }
-    Ok(File::open(folder)?.sync_all()?)
+    Ok((marked, count))
+}
+
+fn move_mark(folder: &Path, from: u64, to: u64) -> io::Result<()> {
+    fs::rename(path_of(folder, from), path_of(folder, to))?;
+    File::open(folder)?.sync_all()
 }
 
 impl Book {
@@ -59,18 +64,35 @@ impl Book {
         work: impl FnOnce(&Connection) -> Result<T, BookError>,
     ) -> Result<T, BookError> {
         let book = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        // First, or a backup would count its way up to the mark.
+        check(&book, &self.folder)?;
         let before = book.total_changes();
         let done = work(&book)?;
         if book.total_changes() > before {
             book.prepare_cached("UPDATE changes SET count = count + 1")?.execute([])?;
+            history::note_change(&book)?;
         }
         book.commit()?;
-        self.check_mark().map(|()| done)
+        self.raise_mark().map(|()| done)
     }
 
+    /// It writes nothing. Call it after a read, and before anybody is told.
     pub(crate) fn check_mark(&mut self) -> Result<(), BookError> {
         let book = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        raise(&book, &self.folder)
+        check(&book, &self.folder).map(drop)
+    }
+
+    pub(crate) fn raise_mark(&mut self) -> Result<(), BookError> {
+        let book = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        let (marked, count) = check(&book, &self.folder)?;
+        Ok(move_mark(&self.folder, marked, count)?)
+    }
+
+    /// For a book that lacks the change with that count. It then refuses with no relay's word.
+    pub(crate) fn mark_as_old(&mut self, lacking: u64) -> Result<(), BookError> {
+        let book = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        let (marked, count) = check(&book, &self.folder)?;
+        Ok(move_mark(&self.folder, marked, lacking.max(count + 1))?)
     }
 
     /// Makes this book the true one. Its count goes on from the highest, so no other backup fits it.
@@ -92,7 +114,8 @@ impl Book {
             fs::remove_file(path_of(&self.folder, count))?;
         }
         book.execute("UPDATE changes SET count = ?, birth = ?", (highest + 1, birth))?;
+        history::note_change(&book)?;
         book.commit()?;
-        self.check_mark()
+        self.raise_mark()
     }
 }

@@ -12,7 +12,7 @@ use crate::book::invalid;
 use crate::{Book, BookError, seats};
 
 /// A field that is left out stays as it is.
-#[derive(Clone, Default, Deserialize)]
+#[derive(Clone, Default, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PassChange {
     pub tier: Option<String>,

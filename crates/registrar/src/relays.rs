@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyfern_chain::{ChainClient, KnownDirectory};
-use tallyfern_net::{Dial, Event, Limits, LinkId, Switchboard};
+use tallyfern_net::{Event, LinkId, Switchboard};
 use tallyfern_wire::crypto::DhKey;
 use tallyfern_wire::directory::{Directory, RelayEntry, RelayStatus};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use crate::links::dial_only;
 use crate::{Folder, Liaison};
 
 const ASK_CHAIN_EVERY: Duration = Duration::from_secs(1);
@@ -114,19 +115,5 @@ fn redial(
     let serves = directory.pass_rules().is_some() && directory.is_registrars_key(&own_key.public());
     let is_wanted = |it: &&RelayEntry| serves && it.status != RelayStatus::Abandoned;
     let wanted = Vec::from_iter(directory.relays.iter().filter(is_wanted));
-    for (link, _) in links.extract_if(.., |_, it| !wanted.contains(&&*it)) {
-        switchboard.stop_dialling(link);
-    }
-    for relay in wanted {
-        if links.values().all(|it| it != relay) {
-            let dial = Dial {
-                addresses: relay.addresses.clone(),
-                own_key: own_key.clone(),
-                peer_key: relay.link_key,
-                hello: Vec::new(),
-                limits: Limits::servers(),
-            };
-            links.insert(switchboard.keep_dialling(dial), relay.clone());
-        }
-    }
+    dial_only(switchboard, (own_key, &[]), &wanted, links);
 }

@@ -43,6 +43,11 @@ pub enum NumberError {
     )]
     Rounded,
     #[error(
+        "this number has a decimal point, as a spreadsheet gives it. Make the column text, or \
+         leave the point and what follows it out"
+    )]
+    Decimal,
+    #[error(
         "this is no whole number: a phone's has {lengths} digits after {prefix}, and a till's has 5 \
          to 7. Another country's starts with +"
     )]
@@ -80,11 +85,28 @@ fn digits_of(text: &str) -> Result<(bool, String), NumberError> {
         return Err(NumberError::Rounded);
     }
     let text = text.strip_prefix("tel:").unwrap_or(text);
+    if is_decimal(text) {
+        return Err(NumberError::Decimal);
+    }
+    // Callers from abroad leave that zero out. At the very start it is the local form.
+    let text = match text.split_once("(0)") {
+        Some((code, rest)) if code.contains(|it: char| it.is_numeric()) => format!("{code}{rest}"),
+        _ => text.to_owned(),
+    };
     let mut rest =
         text.chars().filter(|&it| !it.is_whitespace() && !SEPARATORS.contains(it)).peekable();
     let has_plus = rest.next_if(|it| ['+', '＋'].contains(it)).is_some();
     let digits = rest.map(|it| ascii_digit(it).ok_or(NumberError::Character(it)));
     Ok((has_plus, digits.collect::<Result<_, _>>()?))
+}
+
+/// Points also part groups of digits, as in 07.12.34.56.78 or 523.000.
+fn is_decimal(text: &str) -> bool {
+    let digits = |it: &str| String::from_iter(it.chars().filter_map(ascii_digit));
+    let [whole, fraction] = &Vec::from_iter(text.split('.').map(digits))[..] else { return false };
+    whole.len() >= *TILL_DIGITS.start()
+        && !fraction.is_empty()
+        && (fraction.len() <= 2 || fraction.bytes().all(|it| it == b'0'))
 }
 
 impl Dialling {
@@ -164,7 +186,10 @@ mod tests {
             assert_eq!(read(text).as_deref(), Ok("+254712345678"), "{text}");
         }
         assert_eq!(read("523 456").as_deref(), Ok("523456"));
-        assert_eq!(read("+256 772 123456").as_deref(), Ok("+256772123456"));
+        assert_eq!(read("523.000").as_deref(), Ok("523000"));
+        for text in ["+256 772 123456", "+256 (0)772 123456", "00256(0)772123456"] {
+            assert_eq!(read(text).as_deref(), Ok("+256772123456"), "{text}");
+        }
     }
 
     #[test]
@@ -176,6 +201,9 @@ mod tests {
             assert!(matches!(read(text), Err(NumberError::Length { .. })), "{text}");
         }
         assert_eq!(read("2.54712E+11"), Err(NumberError::Rounded));
+        for text in ["523456.0", "52345.00", "523 456.5", "712345678.000"] {
+            assert_eq!(read(text), Err(NumberError::Decimal), "{text}");
+        }
         assert_eq!(read("O712345678"), Err(NumberError::Character('o')));
         assert_eq!(read("0712345678/9"), Err(NumberError::Character('/')));
         assert_eq!(read("\u{202e}0712345678"), Err(NumberError::Character('\u{202e}')));

@@ -9,9 +9,10 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use tallyfern_registrar::{
-    Backup, Book, Folder, NewEntry, PassChange, dialling_of, latest_directory,
+    Backup, Book, Folder, NewEntry, PassChange, Witnesses, dialling_of, latest_directory,
 };
-use tallyfern_wire::directory::SignedDirectory;
+use tallyfern_wire::directory::{Directory, SignedDirectory};
+use tokio::sync::watch;
 
 use super::block_on;
 use crate::process::{self, LogFormat};
@@ -134,17 +135,19 @@ pub fn run(Options { command, folder: path }: &Options) -> anyhow::Result<ExitCo
         &Command::Add { ref number, ref invoice, ref name, lookups_a_day, replace } => {
             let entry =
                 NewEntry { invoice: invoice.clone(), name: name.clone(), lookups_a_day, replace };
-            let mut book = open()?.book()?;
-            book.put_all(&[(book.number(number)?, entry)])?;
-            show(&book, number)?
+            say(confirmed(&open()?, true, |book, _| {
+                book.put_all(&[(book.number(number)?, entry)])?;
+                entry_of(book, number)
+            })?)?
         }
-        Command::Show { number } => show(&open()?.book()?, number)?,
-        Command::Remove { number } => {
-            let mut book = open()?.book()?;
+        Command::Show { number } => {
+            say(confirmed(&open()?, false, |book, _| entry_of(book, number))?)?
+        }
+        Command::Remove { number } => say(confirmed(&open()?, true, |book, _| {
             let number = book.number(number)?;
             book.remove(number)?;
-            say(format_args!("{number} is not registered."))?
-        }
+            Ok(format!("{number} is not registered."))
+        })?)?,
         Command::Pass { wallet, tier } => change_pass(&open()?, wallet, tier.clone(), None)?,
         Command::Suspend { wallet } => change_pass(&open()?, wallet, None, Some(true))?,
         Command::Reinstate { wallet } => change_pass(&open()?, wallet, None, Some(false))?,
@@ -152,10 +155,28 @@ pub fn run(Options { command, folder: path }: &Options) -> anyhow::Result<ExitCo
     Ok(ExitCode::SUCCESS)
 }
 
-fn show(book: &Book, number: &str) -> anyhow::Result<()> {
+/// Does `work` as the HTTP interface would, whether or not `registrar serve` runs.
+fn confirmed<T>(
+    folder: &Folder,
+    is_change: bool,
+    work: impl FnOnce(&mut Book, &Directory) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let mut book = folder.book()?;
+    block_on(async {
+        let directory = latest_directory(folder).await?;
+        let (witnesses, witnessing) =
+            Witnesses::start(folder, watch::channel(directory.clone()).1)?;
+        tokio::select! {
+            error = witnessing => Err(error.into()),
+            done = witnesses.confirm(is_change, async { work(&mut book, &directory) }) => done,
+        }
+    })
+}
+
+fn entry_of(book: &Book, number: &str) -> anyhow::Result<String> {
     let number = book.number(number)?;
     let entry = book.get(number)?.with_context(|| format!("{number} is not registered"))?;
-    Ok(say(serde_json::to_string(&entry)?)?)
+    Ok(serde_json::to_string(&entry)?)
 }
 
 /// Waits a moment for the wallet's relay, and shows the pass.
@@ -165,11 +186,15 @@ fn change_pass(
     tier: Option<String>,
     is_suspended: Option<bool>,
 ) -> anyhow::Result<()> {
-    let (mut book, rules) = (folder.book()?, block_on(latest_directory(folder))?.policy().passes);
-    let (wallet, is_change) = (book.wallet(wallet)?, tier.is_some() || is_suspended.is_some());
-    if is_change {
-        book.put_passes(&[(wallet, PassChange { tier, is_suspended })], &rules)?;
-    }
+    let is_change = tier.is_some() || is_suspended.is_some();
+    let (wallet, rules) = confirmed(folder, is_change, |book, directory| {
+        let (wallet, rules) = (book.wallet(wallet)?, directory.policy().passes);
+        if is_change {
+            book.put_passes(&[(wallet, PassChange { tier, is_suspended })], &rules)?;
+        }
+        Ok((wallet, rules))
+    })?;
+    let book = folder.book()?;
     let until = Instant::now() + if is_change { RELAY_PATIENCE } else { Duration::ZERO };
     while !book.pass(wallet, &rules)?.is_in_force && Instant::now() < until {
         std::thread::sleep(LOOK_EVERY);

@@ -7,6 +7,7 @@ pub(crate) mod archive;
 pub(crate) mod books;
 pub(crate) mod chain;
 pub(crate) mod channels;
+pub(crate) mod checkpoints;
 pub(crate) mod closes;
 pub(crate) mod forwardings;
 pub(crate) mod gauges;
@@ -51,6 +52,7 @@ use crate::parts::archive::Archive;
 use crate::parts::books::Books;
 use crate::parts::chain::Chain;
 use crate::parts::channels::Channels;
+use crate::parts::checkpoints::Checkpoints;
 use crate::parts::closes::Closes;
 use crate::parts::forwardings::Forwardings;
 use crate::parts::gauges::Gauges;
@@ -125,6 +127,7 @@ pub(crate) struct Parts {
     pub peers: Peers,
     pub towers: Towers,
     pub registrar: RegistrarLink,
+    pub checkpoints: Checkpoints,
 
     // The relay itself.
     pub rollback: Rollback,
@@ -136,7 +139,7 @@ pub(crate) struct Parts {
 stored! {
     Parts: members, forwardings, payments, mail, receipts, channels, closes, sunset, utxos, loans,
     chain, recent, amends, rollback, wakes, archive, books, withdrawals, notes, gauges, towers,
-    paging, indexer
+    checkpoints, paging, indexer
 }
 
 /// The records that do more than wait, so that a new leader must take up their work.
@@ -239,6 +242,7 @@ impl Parts {
             peers: Peers::new(settings.id, settings.directory.relays.len(), settings.margins()),
             towers: Towers::load(state, settings.directory.towers.len(), now_ms)?,
             registrar: RegistrarLink::default(),
+            checkpoints: Checkpoints::load(state)?,
             rollback: Rollback::load(state)?,
             gauges: Gauges::load(state)?,
             paging: Paging::load(state)?,

@@ -5,6 +5,7 @@
 #[repr(u8)]
 pub enum Prefix {
     PayeesToPush = b'!',
+    Checkpoint = b'"',
     PayeesToSummon = b'#',
     NotesByExpiry = b'&',
     NoteCounts = b'(',

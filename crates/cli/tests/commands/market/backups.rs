@@ -102,3 +102,37 @@ fn a_recovered_registrar_answers_nobody_until_it_has_its_changes_and_is_listed()
     in_force(&market, ALICE);
     market.ok(&pay(7));
 }
+
+/// Puts the files back where they were, mark and all, as an image of the whole disk does.
+fn put_image_back(market: &Market) {
+    let files = "rm -f registrar/numbers.db*; cp image/numbers.db* registrar";
+    sh(market, &format!("{files}; mv registrar/mark-* registrar/$(basename image/mark-*)"));
+}
+
+#[test]
+fn a_registrar_on_an_image_of_its_whole_disk_answers_nobody() {
+    let market = Market::open();
+    drop(Registrar::open(&market));
+    sh(&market, "cp -a registrar image");
+    let carol = market.invoice("carol");
+    market.ok(&format!("registrar add {BOB} {carol} 'Carol Njeri' --replace"));
+
+    put_image_back(&market);
+    market.fails(&format!("registrar add 0700000001 {carol} 'Carol Njeri'"), 1, OLD);
+    put_image_back(&market);
+    let mut serving = market.start_with_progress("registrar serve --http 127.0.0.1:0");
+    market.fails(&format!("wallet pay -w alice {BOB} 5 --wait 5"), 1, "cannot be checked");
+    serving.read_until(OLD);
+    market.fails("registrar recover --complete", 1, OLD);
+}
+
+#[test]
+fn a_bulk_call_that_says_two_things_of_one_number_stores_nothing() {
+    let market = Market::open();
+    let registrar = Registrar::open(&market);
+    let entry = |it| json!({"invoice": market.invoice(it), "name": "A Wanjiru", "replace": true});
+    let (bob, carol) = (entry("bob"), entry("carol"));
+    registrar.desk.expect(409, "POST /v1/numbers", &json!({"0700000001": bob, "700000001": carol}));
+    market.fails("registrar show 0700000001", 1, "is not registered");
+    registrar.desk.expect(200, "POST /v1/numbers", &json!({"0700000001": bob, "700000001": bob}));
+}
