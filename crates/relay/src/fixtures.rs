@@ -54,7 +54,7 @@ pub fn offer(number: u8) -> Offer {
 pub fn letter(payee: PhoneId, number: u8) -> Mail {
     let mut letter: Letter = zeros();
     letter.face = face(number);
-    Mail::new(payee, PEER, letter, false)
+    Mail::new(payee, PEER, letter, <_>::default())
 }
 
 pub fn hello(attempt: u64) -> (Hello, LastHello) {

@@ -13,16 +13,6 @@ use crate::store::{LoadError, PagedTable, Prefix, Readings, Table, stored};
 /// A suspended trader has this long to hand in the notes that she took before she knew.
 const NOTES_GRACE_BLOCKS: Height = DEFAULT_EXPIRY_BLOCKS;
 
-/// How a payee's pass bears on a letter.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum LetterKind {
-    New,
-    /// It was held for its payee at her last relay.
-    Following,
-    /// Its payee may have given goods for it with no coverage.
-    Note,
-}
-
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PassRecord {
     pub entry: PassEntry,

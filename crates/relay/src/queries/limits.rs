@@ -2,11 +2,12 @@
 
 use tallyfern_channel::State;
 use tallyfern_wire::pass::{Allowance, Barrier, Hour, Usage};
+use tallyfern_wire::peer::Marks;
 use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::{Amount, PhoneId, Tag};
 
 use crate::borrows::LimitsQuery;
-use crate::parts::passes::{LetterKind, PassRecord};
+use crate::parts::passes::PassRecord;
 use crate::parts::payments::{Destination, Offered, Payment};
 
 /// A trader takes notes with no coverage, up to her limit, while letters fill that limit too.
@@ -35,14 +36,9 @@ impl LimitsQuery<'_> {
         Ok(Some(Hour::of(self.chain.height())))
     }
 
-    pub fn check_letter(
-        &self,
-        payee: PhoneId,
-        amount: Amount,
-        kind: LetterKind,
-    ) -> Option<Barrier> {
-        (kind != LetterKind::Following).then_some(())?;
-        let is_note = kind == LetterKind::Note;
+    pub fn check_letter(&self, payee: PhoneId, amount: Amount, marks: Marks) -> Option<Barrier> {
+        (!marks.was_taken).then_some(())?;
+        let is_note = marks.is_note;
         let (record, tier) = self.members.passes().limiting(&payee, &self.settings.directory)?;
         if record.entry.pass.is_suspended && !(is_note && record.takes_notes(self.chain.height())) {
             return Some(Barrier::Suspended);

@@ -232,7 +232,7 @@ pub fn made_up(
     let relay_key = &world.env.directory.relay(payee.relay).unwrap().link_key;
     let to = (relay_key, &payee.phone, &payee.identity_key);
     let notice = Notice::seal(&key, &secret, to, &face, &note).unwrap().0.into();
-    ToPeer::Notice { face, notice, crowded: false, key: None, is_note: false }
+    ToPeer::Notice { face, notice, key: None, marks: <_>::default() }
 }
 
 /// The third relay makes letters up, for which it needs only the payee's invoice.

@@ -98,7 +98,7 @@ fn follows(is_squatted: bool) -> bool {
         let note = Note::new(RefundToken([1; 32]).hash(), String::new());
         let to = (&world.env.directory.relays[2].link_key, &payee.phone, &payee.identity_key);
         let notice = Notice::seal(&key, &secret, to, &face, &note).unwrap().0.into();
-        let squatter = ToPeer::Notice { face, notice, crowded: false, key: None, is_note: false };
+        let squatter = ToPeer::Notice { face, notice, key: None, marks: <_>::default() };
         assert!(say(&mut world.env, OLD, Party::Replica(2, 0), &squatter));
         world.run_for(100);
     }
@@ -136,7 +136,7 @@ fn an_old_relay_cannot_stop_a_payment_by_letters_to_its_own_payee() {
     let note = Note::new(RefundToken([1; 32]).hash(), String::new());
     let to = (&world.env.directory.relays[2].link_key, &payee.phone, &payee.identity_key);
     let notice = Notice::seal(&key, &secret, to, &face, &note).unwrap().0.into();
-    let squatter = ToPeer::Notice { face, notice, crowded: false, key: None, is_note: false };
+    let squatter = ToPeer::Notice { face, notice, key: None, marks: <_>::default() };
     world.set_status(0, RelayStatus::Draining);
     world.set_status(1, RelayStatus::Retired);
     world.delay(RELAY, Party::Replica(2, 0), 300);

@@ -80,9 +80,8 @@ impl Villain {
                 &ToPeer::Notice {
                     face,
                     notice: Box::new(notice),
-                    crowded: false,
                     key: None,
-                    is_note: false,
+                    marks: <_>::default(),
                 },
             );
         }

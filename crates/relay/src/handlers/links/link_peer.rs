@@ -26,15 +26,9 @@ impl LinkPeerHandler<'_> {
         while let Some((errand, hash)) = self.peers.outbox_mut(relay).next() {
             let payment = || self.payments.to(relay, &hash);
             let message = match errand {
-                Errand::Notice { crowded } => payment().and_then(|it| {
+                Errand::Notice { .. } => payment().and_then(|it| {
                     let (notice, key) = (it.notice.clone()?, self.payments.addresses().key(&hash));
-                    Some(ToPeer::Notice {
-                        face: it.face,
-                        notice,
-                        crowded,
-                        key,
-                        is_note: it.is_note(),
-                    })
+                    Some(ToPeer::Notice { face: it.face, notice, key, marks: it.marks() })
                 }),
                 Errand::Verdict => payment()
                     .and_then(|it| it.refund_token.as_deref())

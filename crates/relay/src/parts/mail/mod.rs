@@ -353,7 +353,7 @@ mod tests {
         let hash = PaymentHash(digest("letter", &[&codec::encode(&(origin, number))]));
         let letter = codec::encode(&(Face { hash, amount, expiry: 100 }, [9u8; 32], 0u8));
         let payee = codec::decode(&[7; 32]).unwrap();
-        Mail::new(payee, RelayId(origin), codec::decode(&letter).unwrap(), false)
+        Mail::new(payee, RelayId(origin), codec::decode(&letter).unwrap(), <_>::default())
     }
 
     #[test]

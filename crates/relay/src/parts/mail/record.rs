@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::payment::{Face, Letter};
+use tallyfern_wire::peer::Marks;
 use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RelayId, Tag, upgrade};
 
@@ -60,13 +61,13 @@ pub(crate) enum Upstream {
 }
 
 impl Mail {
-    pub fn new(payee: PhoneId, origin: RelayId, letter: Letter, crowded: bool) -> Self {
+    pub fn new(payee: PhoneId, origin: RelayId, letter: Letter, marks: Marks) -> Self {
         let (upstream, claim, preimage, verdict, payee_done) = (None, None, None, None, false);
         Self {
             payee,
             origin,
             letter,
-            crowded,
+            crowded: marks.crowded,
             upstream,
             claim,
             preimage,

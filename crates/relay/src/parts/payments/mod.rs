@@ -304,6 +304,7 @@ impl Payments {
     /// For a payment that is held, with no lock downstream (R2).
     pub fn redirect(&mut self, hash: &PaymentHash, to: RelayId, notice: Box<Notice>) -> &Payment {
         self.change(hash, |it| {
+            it.was_taken_before = it.was_taken();
             (it.payee_relay, it.notice, it.room_lacking) = (to, Some(notice), it.face.amount)
         })
     }

@@ -5,7 +5,7 @@ use tallyfern_wire::channel::{Lock, Repayment, Side};
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::pass::Hour;
 use tallyfern_wire::payment::{Face, Notice};
-use tallyfern_wire::peer::Wish;
+use tallyfern_wire::peer::{Marks, Wish};
 use tallyfern_wire::phone::{Ending, Outcome};
 use tallyfern_wire::purse::NoteTerms;
 use tallyfern_wire::{
@@ -63,6 +63,9 @@ pub(crate) struct Payment {
     /// The hour in which it counts towards its payer's limit for a day.
     #[serde(with = "upgrade::added_since_0_8")]
     pub(super) counted_in: Option<Hour>,
+    /// A relay took a notice of it before its last notice was made.
+    #[serde(with = "upgrade::added_since_0_9")]
+    pub(super) was_taken_before: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -119,6 +122,7 @@ impl Payment {
             promised_at: None,
             room_lacking: 0,
             counted_in: None,
+            was_taken_before: false,
         }
     }
 
@@ -164,6 +168,21 @@ impl Payment {
 
     pub fn notice_errand(&self) -> Errand {
         Errand::Notice { crowded: self.crowded }
+    }
+
+    /// Whether any relay has taken a notice of it. A note's notice also goes when it is refused.
+    pub fn was_taken(&self) -> bool {
+        !self.is_note() && (self.was_taken_before || self.notice.is_none() || self.is_promised())
+    }
+
+    pub fn marks(&self) -> Marks {
+        Marks {
+            crowded: self.crowded,
+            is_note: self.is_note(),
+            was_taken: self.was_taken(),
+            backed_at: self.promised_at.filter(|_| self.is_note()),
+            draw: 0,
+        }
     }
 
     pub(super) fn is_in_doubt(&self) -> bool {

@@ -25,7 +25,10 @@ impl Link {
     }
 
     pub fn tell(&mut self, message: &ToPeer) {
-        self.frames.push(message);
+        match message.is_wrapped() {
+            true => self.frames.push_wrapped(message),
+            false => self.frames.push(message),
+        }
     }
 
     pub fn pass_on(&mut self, message: &ToPeer) {

@@ -72,13 +72,7 @@ impl Link {
             if offer.payee_relay == RelayId(self.relay) {
                 self.letters.insert(offer.face.hash, offer.face);
                 let (face, notice) = (offer.face, offer.notice.into());
-                self.say(ToPeer::Notice {
-                    face,
-                    notice,
-                    crowded: false,
-                    key: None,
-                    is_note: false,
-                });
+                self.say(ToPeer::Notice { face, notice, key: None, marks: <_>::default() });
             }
         }
         if loot.dice.one_in(8) && loot.dice.plays(env, Move::Chatter) {

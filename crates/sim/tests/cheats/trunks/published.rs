@@ -147,7 +147,7 @@ fn post_letters(world: &mut World, faces: impl Iterator<Item = Face>) {
     let to = (&world.env.directory.relays[0].link_key, &payee.phone, &payee.identity_key);
     let notices = faces.flat_map(|face| {
         let notice = Notice::seal(&key, &secret, to, &face, &note).unwrap().0.into();
-        codec::encode(&ToPeer::Notice { face, notice, crowded: false, key: None, is_note: false })
+        codec::encode(&ToPeer::Notice { face, notice, key: None, marks: <_>::default() })
     });
     let (notices, link) = (notices.collect(), world.env.connection(GUEST, HOST).unwrap());
     world.env.inject(link, notices);

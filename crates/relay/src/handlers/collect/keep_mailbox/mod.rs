@@ -8,7 +8,7 @@ use tallyfern_admin::SetbackCause;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::payment::{Face, Notice};
-use tallyfern_wire::peer::{ToPeer, Wish};
+use tallyfern_wire::peer::{Marks, ToPeer, Wish};
 use tallyfern_wire::phone::{ToPhone, Verdict};
 use tallyfern_wire::{PaymentHash, PhoneId, RelayId, Tag, deadlines};
 
@@ -16,7 +16,6 @@ use crate::borrows::KeepMailboxHandler;
 use crate::effects::Due;
 use crate::parts::gauges::Goal;
 use crate::parts::mail::{LetterKey, LetterName, Mail, Upstream, last_chance};
-use crate::parts::passes::LetterKind;
 use crate::parts::peers::Errand;
 use crate::timing::{KEPT_LOCK_BLOCKS, NEAR_CUTOFF_BLOCKS, RELEASE_RETRY_MS};
 
@@ -111,7 +110,7 @@ impl KeepMailboxHandler<'_> {
         origin: RelayId,
         face: Face,
         notice: (&Notice, Option<Secret>),
-        marks: (bool, LetterKind),
+        marks: Marks,
     ) {
         let taken = match self.mail.get((origin, face.hash)).map(|it| it.letter.face) {
             Some(known) => known == face,
@@ -128,7 +127,7 @@ impl KeepMailboxHandler<'_> {
         origin: RelayId,
         face: Face,
         (notice, key): (&Notice, Option<Secret>),
-        (crowded, kind): (bool, LetterKind),
+        marks: Marks,
     ) -> Option<()> {
         let latest = self.chain.height() + 2 * deadlines::MAX_EXPIRY_BLOCKS;
         ((1..=MAX_AMOUNT).contains(&face.amount) && face.expiry <= latest).then_some(())?;
@@ -139,12 +138,12 @@ impl KeepMailboxHandler<'_> {
         self.members.has(&payee).then_some(())?;
         self.may_have_mail(payee, origin, &face.hash).then_some(())?;
         self.could_fit(&payee, origin, face).then_some(())?;
-        if let Some(barrier) = self.limits().check_letter(payee, face.amount, kind) {
+        if let Some(barrier) = self.limits().check_letter(payee, face.amount, marks) {
             let cause = SetbackCause::Barred(barrier);
             self.gauges.setbacks_mut().note_payment(payee, face, cause, self.chain.height());
             return None;
         }
-        let mail = Mail::new(payee, origin, letter, crowded);
+        let mail = Mail::new(payee, origin, letter, marks);
         self.mail.has_room_for(&mail).then_some(())?;
         self.mail.post(mail, &self.settings.seed);
         if origin != self.settings.id {
