@@ -8,7 +8,7 @@ use tallyfern_wallet::{Direction, Expiry, IncomingStage};
 use tallyfern_wire::Height;
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::peer::ToPeer;
-use tallyfern_wire::phone::{ToPhone, ToRelay};
+use tallyfern_wire::phone::ToPhone;
 
 use crate::common::last_expiry;
 use crate::{AMOUNT, BALANCE, FEE, hold, run_until_dropped, shown, visit};
