@@ -15,5 +15,6 @@ Since [427](427-a-hold-that-a-close-saves.md) the relay saved any hold that it f
 
 **Tests.** `a_close_starts_no_payment_and_its_hold_comes_back_at_once` replaces 427's test, and failed without the fix. `a_deep_reorg_does_not_let_a_payer_publish_the_state_before_a_delivered_hold` was expected to fail, and now passes.
 `a_payment_that_was_saved_unheard_before_a_close_is_not_queued_past_its_expiry` loses the relay's `Saved`, where it lost the payer's revocation. That is now the only way in which a payer closes over a saved payment that it shows as queued.
+`a_payment_that_only_the_published_state_holds_is_back_in_the_balance_once` expects a rejection where it expected a delivery, and still checks the balance to the unit.
 
 **Cost.** A payer who closes in the middle of an update has that payment rejected, where it used to be paid.

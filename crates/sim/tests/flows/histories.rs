@@ -386,14 +386,14 @@ fn a_refund_that_only_the_published_state_has_is_in_the_balance() {
 }
 
 #[test]
-fn a_payment_that_only_the_published_state_holds_is_not_in_the_balance() {
+fn a_payment_that_only_the_published_state_holds_is_back_in_the_balance_once() {
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
     world.pay(PHONE, 0, AMOUNT, LONG).unwrap();
     world.wake(0);
     close_in_mid_update(&mut world);
-    assert_eq!(shown!(world, PHONE, Delivered), 1);
-    let fee = world.wallet(PHONE).fee(AMOUNT);
-    assert_eq!(world.wallet(PHONE).holdings().total(), BALANCE - AMOUNT - fee);
+    assert_eq!((shown!(world, PHONE, Rejected), shown!(world, 0, Received)), (1, 0));
+    let wallet = world.wallet(PHONE);
+    assert_eq!(wallet.holdings().total() + wallet.chain_fees(), BALANCE);
 }
 
 #[test]
