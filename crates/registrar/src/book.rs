@@ -14,7 +14,7 @@ use tallyfern_wire::request::PaymentRequest;
 use crate::asked::Asked;
 use crate::country::check_written_plainly;
 use crate::folder::Config;
-use crate::{Backup, history};
+use crate::{Backup, history, main_file};
 
 pub(crate) const FILE: &str = "numbers.db";
 const VERSION: u8 = 2;
@@ -54,7 +54,7 @@ const SCHEMA: &str = "
     INSERT INTO changes SELECT 0, x'' WHERE NOT EXISTS (SELECT * FROM changes);";
 /// Each question counts its caller's rows of the day.
 const MAX_LOOKUPS_A_DAY: u32 = 100_000;
-const LOCK_WAIT: Duration = Duration::from_secs(8);
+pub(crate) const LOCK_WAIT: Duration = Duration::from_secs(8);
 const DAY_MS: u64 = 86_400_000;
 
 #[derive(Debug, thiserror::Error)]
@@ -136,6 +136,9 @@ impl Book {
     }
 
     pub(crate) fn open(folder: &Path, config: Config) -> Result<Self, BookError> {
+        if main_file::is_under_later_log(folder)? {
+            return Err(BookError::Old);
+        }
         let mut book = Self::open_unchecked(folder, config)?;
         book.raise_mark().map(|()| book)
     }
@@ -262,6 +265,7 @@ impl Book {
 }
 
 fn migrate(book: &mut Connection) -> Result<(), BookError> {
+    main_file::catch_up(book)?;
     let book = book.transaction_with_behavior(TransactionBehavior::Immediate)?;
     // Another process may have come first.
     if book.pragma_query_value(None, "user_version", |row| row.get::<_, u8>(0))? < VERSION {

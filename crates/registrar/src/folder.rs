@@ -17,7 +17,7 @@ use tallyfern_wire::registrar::Registrar;
 use tempfile::NamedTempFile;
 
 use crate::book::FILE as BOOK;
-use crate::{Backup, Book};
+use crate::{Backup, Book, main_file};
 
 /// Written last, so a folder that has it is complete.
 const CONFIG: &str = "registrar.toml";
@@ -145,8 +145,13 @@ impl Folder {
     /// nobody believes until the operator has brought the book up to date and listed that key.
     pub fn recover(&self, backup: Backup) -> anyhow::Result<()> {
         let _lock = self.lock()?;
-        let book = Book::open_unchecked(&self.path, self.config.clone());
-        let mut book = book.with_context(|| self.books_name())?;
+        let open = || {
+            if main_file::is_under_later_log(&self.path)? {
+                main_file::drop_log(&self.path)?;
+            }
+            Book::open_unchecked(&self.path, self.config.clone())
+        };
+        let mut book = open().with_context(|| self.books_name())?;
         if backup == Backup::MayLackChanges {
             self.replace_key()?;
         }

@@ -15,6 +15,7 @@ mod history;
 mod liaison;
 mod links;
 mod lookups;
+mod main_file;
 mod mark;
 mod passes;
 mod relays;

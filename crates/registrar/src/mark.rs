@@ -14,7 +14,7 @@ use tallyfern_wire::birth::Birth;
 use tallyfern_wire::codec;
 
 use crate::book::invalid;
-use crate::{Book, BookError, history};
+use crate::{Book, BookError, history, main_file};
 
 const PREFIX: &str = "mark-";
 
@@ -30,7 +30,7 @@ fn path_of(folder: &Path, count: u64) -> PathBuf {
 }
 
 /// The counts of the true mark and of all copies.
-fn counts_in(folder: &Path) -> io::Result<Vec<u64>> {
+pub(crate) fn counts_in(folder: &Path) -> io::Result<Vec<u64>> {
     let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name()));
     let names = names.collect::<io::Result<Vec<_>>>()?;
     Ok(names.iter().filter_map(|it| it.to_str()?.strip_prefix(PREFIX)?.parse().ok()).collect())
@@ -83,9 +83,11 @@ impl Book {
     }
 
     pub(crate) fn raise_mark(&mut self) -> Result<(), BookError> {
+        let count = self.change_count()?;
+        main_file::catch_up(&self.connection)?;
         let book = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        let (marked, count) = check(&book, &self.folder)?;
-        Ok(move_mark(&self.folder, marked, count)?)
+        let (marked, _) = check(&book, &self.folder)?;
+        Ok(move_mark(&self.folder, marked, marked.max(count))?)
     }
 
     /// For a book that lacks the change with that count. It then refuses with no relay's word.

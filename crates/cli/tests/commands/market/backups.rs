@@ -136,3 +136,17 @@ fn a_bulk_call_that_says_two_things_of_one_number_stores_nothing() {
     market.fails("registrar show 0700000001", 1, "is not registered");
     registrar.desk.expect(200, "POST /v1/numbers", &json!({"0700000001": bob, "700000001": bob}));
 }
+
+#[test]
+fn a_backup_that_is_copied_under_the_latest_log_is_old_and_is_recovered_without_that() {
+    let market = Market::open();
+    drop(Registrar::open(&market));
+    market.ok(&format!("registrar show {BOB}"));
+    sh(&market, "cp -a registrar backup; test ! -e backup/numbers.db-wal");
+    give_bobs_number_to_carol(&market, &Registrar::start(&market));
+    sh(&market, "test -s registrar/numbers.db-wal; cp -a backup/. registrar");
+    assert_refuses(&market, OLD);
+    market.fails("registrar recover --complete", 1, OLD);
+    market.ok("registrar recover");
+    assert!(market.ok(&format!("registrar show {BOB}")).contains("Bob Otieno"));
+}
