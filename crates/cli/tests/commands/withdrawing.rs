@@ -57,3 +57,13 @@ async fn an_order_is_not_paid_beside_its_replacement_when_a_reorg_brings_its_coi
         Err(error) => assert!(paid == [700] && error.contains("in its place"), "{paid:?} {error}"),
     }
 }
+
+#[tokio::test]
+async fn an_order_that_was_paid_unseen_is_not_replaced() {
+    let (shell, control) = with_paused_chain().await;
+    order_first(&shell);
+    control.set_block_ms(Some(200)).await.unwrap();
+    shell.ok(&withdraw(700, "a"));
+    shell.fails(&withdraw(600, "b"), 1, "withdrawal a was paid, so nothing is left to replace");
+    assert_eq!(at_bank(&shell).await, [700]);
+}

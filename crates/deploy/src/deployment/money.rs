@@ -170,6 +170,25 @@ impl Deployment {
         self.state.money.latest(relay).map(|it| &*it.id).filter(|&latest| latest != id)
     }
 
+    /// The relay's latest order, unless it has ended. It fails if `wish` would replace one that was paid.
+    async fn waiting_withdrawal(
+        &self,
+        wish: &WithdrawalWish,
+    ) -> anyhow::Result<Option<&Withdrawal>> {
+        let Some(latest) = self.state.money.latest(wish.relay) else { return Ok(None) };
+        let paid = match self.withdrawal_end(&latest.order).await? {
+            None => return Ok(Some(latest)),
+            Some(WithdrawalEnd::Lapsed) => return Ok(None),
+            Some(WithdrawalEnd::Paid { .. }) => latest.id.clone(),
+            Some(WithdrawalEnd::Forestalled(earlier)) => earlier,
+        };
+        ensure!(
+            !wish.replaces,
+            "withdrawal {paid} was paid, so nothing is left to replace. An order without --replace is paid as well as that one"
+        );
+        Ok(None)
+    }
+
     async fn new_order(&self, wish: &WithdrawalWish) -> anyhow::Result<WithdrawalOrder> {
         let &WithdrawalWish { relay, to, .. } = wish;
         self.check_is_running(relay)?;
@@ -177,6 +196,7 @@ impl Deployment {
             self.shape().coin_key(Node::Replica(relay, 0)) != Some(to),
             "that is the address of {relay} itself"
         );
+        let waiting = self.waiting_withdrawal(wish).await?;
         let (books, is_coin_unspent) = self.current_books(relay).await?;
         let amount = wish.amount.unwrap_or(books.withdrawable);
         let most = shown(books.withdrawable, self.shape().currency.as_ref());
@@ -184,9 +204,7 @@ impl Deployment {
             (1..=books.withdrawable).contains(&amount),
             "{relay} can spare {most}; it keeps the rest for its channels, held payments and fees"
         );
-        if let Some(Withdrawal { id, order, ordered_at }) = self.state.money.latest(relay)
-            && self.withdrawal_end(order).await?.is_none()
-        {
+        if let Some(Withdrawal { id, order, ordered_at }) = waiting {
             // A coin that a reorg has undone can return at any time, and its order's transaction with it.
             // So a replacement never names another coin. Only a further withdrawal does.
             let is_coin_gone = self.status_of(order.coin).await? == OutputStatus::Unknown
