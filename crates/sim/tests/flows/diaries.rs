@@ -1,6 +1,7 @@
 //! What a wallet's words bring back from its towers, whatever has become of its relay.
 
 mod doubts;
+mod large_states;
 mod short_pages;
 
 use std::cell::{Cell, RefCell};

@@ -9,6 +9,7 @@ use crate::account::{ACCOUNT, Account};
 use crate::parts::diary::Diary;
 
 const FIRST_WITH_DIARY: u8 = 7;
+const FIRST_WITH_PIECES: u8 = 10;
 
 pub(crate) fn decode_account(bytes: &[u8]) -> Result<Account, DecodeError> {
     let mut account: Account = match bytes {
@@ -25,6 +26,9 @@ pub(crate) fn decode_account(bytes: &[u8]) -> Result<Account, DecodeError> {
     }
     if bytes[0] == FIRST_WITH_DIARY {
         upgrade_from_0_7(&mut account);
+    }
+    if (FIRST_WITH_DIARY..FIRST_WITH_PIECES).contains(&bytes[0]) {
+        account.diary.writer.retell_large_entries();
     }
     Ok(account)
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_channel::Terms;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::channel::ExitSignatures;
+use tallyfern_wire::crypto::Nonce;
 use tallyfern_wire::number::Number;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::payment::ticket::PaymentTicket;
@@ -22,6 +23,7 @@ use crate::parts::contacts::DatedContact;
 use crate::parts::diary::Diary;
 use crate::parts::diary::assurance::Assurance;
 use crate::parts::diary::deliveries::DeliveredRun;
+use crate::parts::diary::pieces::Piece;
 use crate::parts::diary::states::BriefState;
 use crate::parts::funds::Funds;
 use crate::parts::profile::DatedProfile;
@@ -75,6 +77,7 @@ pub(crate) enum Subject {
     /// By the first number of its run. No two runs share a payment.
     Delivered(u64),
     Contact(Number),
+    Piece(Nonce, u32),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -112,6 +115,7 @@ pub(crate) enum Entry {
     /// It goes ahead of these payments' own entries.
     Delivered(DeliveredRun),
     Contact(Number, Box<DatedContact>),
+    Piece(Piece),
 }
 
 impl Entry {
@@ -137,6 +141,7 @@ impl Entry {
             Self::Ids(_) => Subject::Ids,
             Self::Profile(_) => Subject::Profile,
             Self::Contact(number, _) => Subject::Contact(number),
+            Self::Piece(ref it) => it.subject(),
             Self::Revision(ref it) => Subject::Revision(it.number, it.revised_ms),
         }
     }

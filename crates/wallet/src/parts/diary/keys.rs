@@ -75,11 +75,12 @@ impl DiaryKeys {
 
     /// `nonce` is random, as a copy of a whole phone can give two pages the same id.
     pub fn seal(&self, [id, keep_from]: [PageId; 2], entries: &[Entry], nonce: Nonce) -> DiaryPage {
-        let mut plain = PAGE.encode(entries);
+        let mut plain = write_entries(entries);
         let bytes = match plain.len() + SEALING_BYTES {
             ..=USUAL_PAGE_BYTES => USUAL_PAGE_BYTES,
             more => more.next_power_of_two(),
         };
+        assert!(bytes <= MAX_PAGE_BYTES, "towers would refuse the page");
         plain.resize(bytes - SEALING_BYTES, 0);
         let sealed = [&nonce[..], &self.sealing.seal(nonce, &[], plain)].concat();
         DiaryPage::new(&self.key, id, keep_from, sealed)
@@ -89,13 +90,20 @@ impl DiaryKeys {
     pub fn open(&self, page: &DiaryPage) -> Option<Vec<Entry>> {
         let (nonce, sealed) =
             page.sealed.split_first_chunk().filter(|_| page.is_of(&self.name()))?;
-        let entries = read_entries(self.sealing.open(*nonce, &[], sealed)?);
-        let entries = entries.ok().filter(|it| it.iter().all(Entry::is_in_bounds));
-        Some(entries.unwrap_or_else(|| vec![Entry::Unreadable]))
+        Some(read_entries(self.sealing.open(*nonce, &[], sealed)?))
     }
 }
 
-fn read_entries(mut plain: Vec<u8>) -> Result<Vec<Entry>, DecodeError> {
+pub(super) fn write_entries(entries: &[Entry]) -> Vec<u8> {
+    PAGE.encode(entries)
+}
+
+pub(super) fn read_entries(plain: Vec<u8>) -> Vec<Entry> {
+    let entries = decode_entries(plain).ok().filter(|it| it.iter().all(Entry::is_in_bounds));
+    entries.unwrap_or_else(|| vec![Entry::Unreadable])
+}
+
+fn decode_entries(mut plain: Vec<u8>) -> Result<Vec<Entry>, DecodeError> {
     if PAGE.layout_of(&plain) == Layout::Current {
         return Ok(PAGE.take(&plain)?.0);
     }

@@ -15,6 +15,7 @@ pub(crate) mod grants;
 pub(crate) mod keys;
 pub(crate) mod last_words;
 pub(crate) mod overtaking;
+mod pieces;
 mod proof;
 pub(crate) mod reader;
 pub(crate) mod reading;

@@ -21,6 +21,7 @@ use crate::parts::contacts::Contacts;
 use crate::parts::diary::entry::{
     Begun, ChannelName, ChannelStage, ChannelTerms, Entry, Head, Standing, Subject,
 };
+use crate::parts::diary::pieces::Piece;
 use crate::parts::diary::states::BriefState;
 use crate::parts::profile::DatedProfile;
 use crate::records::home::Line;
@@ -104,7 +105,6 @@ impl Reading {
     }
 
     pub fn add(&mut self, page: &DiaryPage, entries: Vec<Entry>, group: GroupId) {
-        let PageId { volume, number } = page.id;
         self.pages.insert(page.id);
         self.keep_from = self.keep_from.max(page.keep_from);
         let last = self.groups.entry(group).or_default();
@@ -113,24 +113,44 @@ impl Reading {
         if !entries.iter().any(is_ahead) {
             self.in_turn.insert(page.id);
         }
-        for entry in entries.into_iter().filter(|it| !is_ahead(it)) {
-            let key = (volume, entry.subject());
-            let replaces = |known: u32| match key.1 {
-                Subject::Revision(..) => number < known,
-                _ => known < number,
-            };
-            if let Entry::Profile(told) = entry {
-                if told.set_ms > self.profile.set_ms {
-                    self.profile = *told;
-                }
-            } else if let Entry::Contact(number, told) = entry {
-                self.contacts.take_in(number, *told);
-            } else if let Entry::Ids(ids) = &entry {
-                self.ids = IdSet::union([&self.ids, ids]);
-            } else if self.entries.get(&key).is_none_or(|(known, _)| replaces(*known)) {
-                self.entries.insert(key, (number, entry));
+        entries.into_iter().filter(|it| !is_ahead(it)).for_each(|it| self.add_entry(page.id, it));
+    }
+
+    fn add_entry(&mut self, PageId { volume, number }: PageId, entry: Entry) {
+        let key = (volume, entry.subject());
+        let replaces = |known: u32| match key.1 {
+            Subject::Revision(..) => number < known,
+            _ => known < number,
+        };
+        if let Entry::Profile(told) = entry {
+            if told.set_ms > self.profile.set_ms {
+                self.profile = *told;
             }
+        } else if let Entry::Contact(number, told) = entry {
+            self.contacts.take_in(number, *told);
+        } else if let Entry::Ids(ids) = &entry {
+            self.ids = IdSet::union([&self.ids, ids]);
+        } else if let Entry::Piece(piece) = entry {
+            self.add_piece(PageId { volume, number }, piece);
+        } else if self.entries.get(&key).is_none_or(|(known, _)| replaces(*known)) {
+            self.entries.insert(key, (number, entry));
         }
+    }
+
+    /// Until all of them have come, the entry before theirs stands.
+    fn add_piece(&mut self, PageId { volume, number }: PageId, piece: Piece) {
+        let siblings = piece.siblings().map(|it| (volume, it));
+        self.entries.insert((volume, piece.subject()), (number, Entry::Piece(piece)));
+        if !siblings.clone().all(|it| self.entries.contains_key(&it)) {
+            return;
+        }
+        let mut last = PageId { volume, number };
+        let pieces = siblings.filter_map(|it| {
+            let (number, Entry::Piece(piece)) = self.entries.remove(&it)? else { return None };
+            last.number = number;
+            Some(piece)
+        });
+        Piece::join(pieces).into_iter().for_each(|it| self.add_entry(last, it));
     }
 
     /// Whether a group has been removed since towers answered. They may have copied its pages later.

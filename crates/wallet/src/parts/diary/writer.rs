@@ -12,6 +12,7 @@ use tallyfern_wire::{GroupId, Height, PaymentHash, codec, upgrade};
 use crate::parts::diary::deliveries::DeliveredRun;
 use crate::parts::diary::entry::{Begun, ChannelName, ChannelStage, Entry, Progress, Subject};
 use crate::parts::diary::keys::{DiaryKeys, MAX_ENTRY_BYTES};
+use crate::parts::diary::pieces::Piece;
 use crate::parts::diary::retelling::Retelling;
 use crate::records::ids::IdSet;
 use crate::records::revision::Revision;
@@ -176,6 +177,14 @@ impl Writer {
 
     pub fn retell_ids(&mut self) {
         self.retelling.get_or_insert(Retelling::IDS);
+    }
+
+    /// Releases up to 0.9.0 dropped an entry that was larger than a page, and counted it as stored.
+    /// Only a state or a set of ids could be so large.
+    pub fn retell_large_entries(&mut self) {
+        // With no head the next turn tells all that it lacks.
+        self.told.retain(|it, _| !matches!(it, Subject::Head | Subject::Standing(_)));
+        self.retell_ids_afresh();
     }
 
     /// One that is under way has passed the newest lines, so it begins again.
@@ -418,14 +427,22 @@ impl Writer {
             Vec::from_iter(self.unwritten.values().filter(withdraws).filter_map(channel));
         let first_payment = self.first_unwritten_payment();
         while !self.unwritten.is_empty() {
-            let mut entries = self.take_page(most_bytes);
+            let (entries, bytes) = self.take_entries(most_bytes);
             let channels = Vec::from_iter(entries.iter().filter_map(channel));
-            if !channels.is_empty() && !self.unstored.is_empty() && !self.has_trail {
-                entries.push(Entry::Ahead);
+            let pages = if bytes <= MAX_ENTRY_BYTES {
+                vec![entries]
+            } else {
+                let pieces = Piece::all_of(&entries, nonce());
+                pieces.into_iter().map(|it| vec![Entry::Piece(it)]).collect()
+            };
+            for mut entries in pages {
+                if !channels.is_empty() && !self.unstored.is_empty() && !self.has_trail {
+                    entries.push(Entry::Ahead);
+                }
+                let page = keys.seal([self.next, self.keep_from], &entries, nonce());
+                self.next.number += 1;
+                self.unstored.push_back((page, channels.clone()));
             }
-            let page = keys.seal([self.next, self.keep_from], &entries, nonce());
-            self.next.number += 1;
-            self.unstored.push_back((page, channels));
         }
         self.unstored_payments.extend(first_payment.map(|number| (self.next, number)));
         self.finished.iter_mut().for_each(|(end, _)| *end = end.or(Some(self.next)));
@@ -434,23 +451,18 @@ impl Writer {
         self.haste = Haste::None;
     }
 
-    /// The first entries: `most_bytes` of them, or else only one.
-    fn take_page(&mut self, most_bytes: usize) -> Vec<Entry> {
+    /// The first entries, with their bytes: `most_bytes` of them, or else only one.
+    fn take_entries(&mut self, most_bytes: usize) -> (Vec<Entry>, usize) {
         let (mut entries, mut used) = (Vec::new(), 0);
         while let Some(first) = self.unwritten.first_entry() {
             let bytes = codec::encode(first.get()).len();
             if used > 0 && used + bytes > most_bytes.min(MAX_ENTRY_BYTES) {
                 break;
             }
-            // Only a state with thousands of scattered holds is too large. The last one then stands.
-            if let entry = first.remove()
-                && bytes <= MAX_ENTRY_BYTES
-            {
-                entries.push(entry);
-                used += bytes;
-            }
+            entries.push(first.remove());
+            used += bytes;
         }
-        entries
+        (entries, used)
     }
 
     pub fn unstored(&self) -> impl Iterator<Item = &DiaryPage> {
