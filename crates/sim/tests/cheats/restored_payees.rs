@@ -3,10 +3,10 @@
 use tallyfern_sim::cheats::{Job, say};
 use tallyfern_sim::{Party, World};
 use tallyfern_wallet::Event;
-use tallyfern_wire::RefundToken;
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::phone::{ToPhone, ToRelay, Verdict};
 use tallyfern_wire::tower::ToTower;
+use tallyfern_wire::{PaymentHash, RefundToken};
 
 use crate::scene::*;
 
@@ -45,6 +45,12 @@ fn call_it_refunded_after_a_restore(is_paid_on_chain: bool) {
     wait(&mut world, |world| shows(world, PAYEE, is_received));
     lose_phone(&mut world, PAYEE);
 
+    call_it_refunded(&mut world, hash);
+    assert_it_is_kept(&mut world);
+    assert_eq!(world.events(PAYEE).filter(|it| is_received(it)).count(), 2);
+}
+
+fn call_it_refunded(world: &mut World, hash: PaymentHash) {
     world.remove_taps();
     let payers_seed = world.env.shape.seed_of(Party::Phone(PAYER));
     let token = RefundToken(payers_seed.derive("refund token", &[&hash.0]).0);
@@ -55,14 +61,48 @@ fn call_it_refunded_after_a_restore(is_paid_on_chain: bool) {
             }
         }
     });
+}
+
+fn assert_it_is_kept(world: &mut World) {
     world.wake(PAYEE);
     world.run_for(30_000);
-    pass_blocks(&mut world, BURIED_BLOCKS);
+    pass_blocks(world, BURIED_BLOCKS);
     world.run_for(30_000);
-    let has_lapsed = shows(&world, PAYEE, |it| matches!(it, Event::Lapsed { .. }));
+    let has_lapsed = shows(world, PAYEE, |it| matches!(it, Event::Lapsed { .. }));
     assert!(!has_lapsed, "a payment that was received has lapsed");
-    assert_eq!(world.events(PAYEE).filter(|it| is_received(it)).count(), 2);
     assert!(world.wallet(PAYEE).balance().spendable + SWEEPS >= START + AMOUNT);
+}
+
+/// Towers have the page that says *received*, and the relay has heard nothing since its verdict.
+fn lost_with_its_page_stored() -> World {
+    let mut world = world();
+    hold(&mut world, FAR);
+    let hash = payment_secret(&world, PAYER, 0).preimage().hash();
+    world.distrust(RELAY);
+    hide_verdicts(&mut world);
+    visit(&mut world, PAYEE);
+    world.wake(PAYEE);
+    world.run_for(30_000);
+    world.remove_taps();
+    world.rewrite((PHONE, RELAY), |all: &mut Vec<ToRelay>| all.clear());
+    assert!(say(&mut world.env, RELAY, PHONE, &ToPhone::Verdict(hash, Verdict::Delivered)));
+    wait(&mut world, |world| shows(world, PAYEE, is_received));
+    world.run_for(90_000);
+    lose_phone(&mut world, PAYEE);
+    call_it_refunded(&mut world, hash);
+    world
+}
+
+#[test]
+fn a_restored_payee_hands_nothing_back_until_it_has_read_its_whole_diary() {
+    let mut world = lost_with_its_page_stored();
+    world.partition(&[&[PHONE], &TOWERS]);
+    world.wake(PAYEE);
+    world.run_for(60_000);
+    world.heal();
+    world.run_for(60_000);
+    assert_it_is_kept(&mut world);
+    assert_eq!(world.events(PAYEE).filter(|it| is_received(it)).count(), 2);
 }
 
 #[test]
@@ -74,6 +114,13 @@ fn a_restored_payee_keeps_what_the_chain_has_paid_it_in_time() {
 #[should_panic(expected = "a payment that was received has lapsed")]
 fn a_restored_payee_keeps_what_it_had_received_with_no_page() {
     call_it_refunded_after_a_restore(false);
+}
+
+#[test]
+fn a_restored_payee_hands_nothing_back_if_its_towers_have_lost_pages() {
+    let mut world = lost_with_its_page_stored();
+    world.erase_diary(PAYEE);
+    assert_it_is_kept(&mut world);
 }
 
 /// Its lock has timed out beside a neighbour's, so the relay offers it again.

@@ -63,6 +63,16 @@ impl Debt {
             _ => self,
         }
     }
+
+    /// For a payment that a restore has found pending. The lost phone may have shown it as received,
+    /// and only the whole diary proves that it has not. If pages are lost, the money is kept.
+    pub fn of_restored_claim(self, has_all_pages: Option<bool>) -> Self {
+        match (self.by_diary(has_all_pages), has_all_pages) {
+            (_, None) => Self::Undecided,
+            (Self::Owed, Some(false)) => Self::Unprovable,
+            (debt, _) => debt,
+        }
+    }
 }
 
 /// Whether a restored channel may have paid it by a timely claim on chain, which proves it delivered.

@@ -46,9 +46,14 @@ impl EndClaimHandler<'_> {
                 if got.refund_hash.is_some_and(|hash| hash != token.hash()) {
                     return self.effects.emit(Event::Trouble("a refund token is forged".into()));
                 }
-                let debt =
-                    self.channels.debt(got, self.recovery.restored_at()).by_diary(has_all_pages);
                 let home = self.channels.line(got.line);
+                let debt = self.channels.debt(got, self.recovery.restored_at());
+                let debt =
+                    if got.stage == IncomingStage::Pending && home.is_some_and(Home::is_restored) {
+                        debt.of_restored_claim(has_all_pages)
+                    } else {
+                        debt.by_diary(has_all_pages)
+                    };
                 // R19: a lock that stands opens only with all its preimages. The chain ends it.
                 let is_unpaid = !got.settled && home.is_none_or(Home::is_closed);
                 if got.refund_hash.is_none() || debt == Debt::Unprovable {
