@@ -54,11 +54,9 @@ fn a_firm_with_a_whole_payroll_held_gets_its_backup_and_can_pay_again() {
     world.restore_from_seed(FIRM);
     let sent = end_links_whose_queues_overflow(&mut world);
     world.wake(FIRM);
-    world.run_until(60_000, |it| {
-        shown!(it, FIRM, Restored) == 1 && it.wallet(FIRM).doubts().is_empty()
-    });
-    assert!(sent.get() > Limits::phones().max_queued_bytes, "it has only {} bytes", sent.get());
-    assert_eq!(world.wallet(FIRM).doubts().to_string(), "");
+    let is_longer = || sent.get() > Limits::phones().max_queued_bytes;
+    let is_sure = world.run_until(60_000, |it| is_longer() && it.wallet(FIRM).doubts().is_empty());
+    assert!(is_sure, "{} bytes have come, and {}", sent.get(), world.wallet(FIRM).doubts());
     assert_eq!(world.wallet(FIRM).lasting_obstacle(), None);
 }
 
