@@ -136,7 +136,7 @@ impl Book {
     }
 
     pub(crate) fn open(folder: &Path, config: Config) -> Result<Self, BookError> {
-        if main_file::is_under_later_log(folder)? {
+        if main_file::is_old(folder)? {
             return Err(BookError::Old);
         }
         let mut book = Self::open_unchecked(folder, config)?;
@@ -159,6 +159,16 @@ impl Book {
             }
         }
         Ok(Self { connection, config, folder: folder.into() })
+    }
+
+    pub(crate) fn check_integrity(&self) -> Result<(), BookError> {
+        let check = "PRAGMA integrity_check(1)";
+        match self.connection.query_row(check, [], |row| row.get::<_, String>(0))? {
+            verdict if verdict == "ok" => Ok(()),
+            fault => {
+                Err(invalid(format!("it is damaged ({fault}). Put a backup into an empty folder")))
+            }
+        }
     }
 
     /// For a connection that only counts look-ups: a power cut may forget the last of those.

@@ -17,7 +17,7 @@ use tallyfern_wire::registrar::Registrar;
 use tempfile::NamedTempFile;
 
 use crate::book::FILE as BOOK;
-use crate::{Backup, Book, main_file};
+use crate::{Backup, Book, BookError, main_file};
 
 /// Written last, so a folder that has it is complete.
 const CONFIG: &str = "registrar.toml";
@@ -146,10 +146,13 @@ impl Folder {
     pub fn recover(&self, backup: Backup) -> anyhow::Result<()> {
         let _lock = self.lock()?;
         let open = || {
-            if main_file::is_under_later_log(&self.path)? {
-                main_file::drop_log(&self.path)?;
+            match (main_file::is_old(&self.path)?, backup) {
+                (true, Backup::HasEveryChange) => return Err(BookError::Old),
+                (true, Backup::MayLackChanges) => main_file::drop_log(&self.path)?,
+                (false, _) => {}
             }
-            Book::open_unchecked(&self.path, self.config.clone())
+            let book = Book::open_unchecked(&self.path, self.config.clone())?;
+            book.check_integrity().map(|()| book)
         };
         let mut book = open().with_context(|| self.books_name())?;
         if backup == Backup::MayLackChanges {

@@ -28,20 +28,24 @@ pub(crate) fn catch_up(book: &Connection) -> Result<(), BookError> {
     Ok(())
 }
 
-/// Whether a backup's file lies under the log of a later book. It changes neither.
-pub(crate) fn is_under_later_log(folder: &Path) -> Result<bool, BookError> {
+/// Whether it is a backup, so that the log may be another book's. It changes neither.
+pub(crate) fn is_old(folder: &Path) -> Result<bool, BookError> {
     let (path, marked) = (folder.join(FILE), counts_in(folder)?.into_iter().max().unwrap_or(0));
     let name = percent_encode(path.as_os_str().as_bytes(), NON_ALPHANUMERIC);
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
     let alone = Connection::open_with_flags(format!("file:{name}?immutable=1"), flags)?;
-    // In mid-checkpoint the file is whole only with its log. A backup is whole by itself.
-    if state_of(&alone)?.is_none_or(|(_, count)| count >= marked) {
-        return Ok(false);
+    match state_of(&alone)? {
+        // In mid-checkpoint the file is whole only with its log. A backup is whole by itself.
+        None => Ok(false),
+        Some((_, count)) if count >= marked => Ok(false),
+        Some((2.., _)) => Ok(true),
+        // Version 1 raised its mark with the change still in the log.
+        Some(_) => {
+            let mixture = Connection::open_with_flags(&path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+            mixture.busy_timeout(LOCK_WAIT)?;
+            Ok(state_of(&mixture)?.is_none_or(|(version, _)| version > 1))
+        }
     }
-    let mixture = Connection::open_with_flags(&path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-    mixture.busy_timeout(LOCK_WAIT)?;
-    // Version 1 raised its mark with the change still in the log.
-    Ok(state_of(&mixture)?.is_none_or(|(version, count)| version > 1 && count >= marked))
 }
 
 /// The format's version and the count of changes. `None` if the pages do not fit together.
@@ -55,5 +59,9 @@ fn state_of(book: &Connection) -> rusqlite::Result<Option<(u8, u64)>> {
 
 /// No connection may be open.
 pub(crate) fn drop_log(folder: &Path) -> io::Result<()> {
-    ["wal", "shm"].iter().try_for_each(|it| fs::remove_file(folder.join(format!("{FILE}-{it}"))))
+    let remove = |suffix| match fs::remove_file(folder.join(format!("{FILE}-{suffix}"))) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    };
+    ["wal", "shm"].into_iter().try_for_each(remove)
 }
