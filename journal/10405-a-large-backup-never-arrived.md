@@ -12,7 +12,7 @@ A backup was also cut at 4 MiB, which a channel's own payments can exceed. That 
 - A greeting has at most 1.5 MiB of the backup, and then `ComeBack` in place of the welcome. The wallet dials again at once, and names the hash of what it has, as it already did after a cut.
   So the bytes are of one snapshot, nothing overtakes them, and the relay keeps nothing between two portions. A backup whose start has changed begins again.
 - The build asserts that a portion fits a link's queue, and that a backup holds all the records of a channel at their longest. That takes 16 MiB.
-- While orders are refused for want of a serving relay's backup, a sync is unfinished, and names that relay.
+- While orders are refused for want of the backup of the lost phone's relay, a sync is unfinished, and names that relay. That ends if the relay is retired or abandoned, or the wallet takes the exit.
 - The wallet compared all that it had with the stored start at each frame of 1 KiB. It now counts the stored bytes.
 
 **Not chosen.** Sending as the link drains keeps each snapshot in the relay's memory for as long as a slow phone reads, and needs a bound and a queue for those. Acknowledgements would too, and apps of 0.9.0 send none.

@@ -162,6 +162,12 @@ impl Home {
         self.custody == Custody::Restored
     }
 
+    /// Whether its relay has left a summons unanswered, and the exit has ended it.
+    pub fn has_exited(&self) -> bool {
+        let published = self.report().and_then(|it| it.ending?.commitment);
+        published.is_some_and(|it| it.standing == Standing::Unanswered)
+    }
+
     /// Whether this file is to publish a state, which a later copy may have revoked.
     pub fn needs_vouching(&self) -> bool {
         let is_due = self.is_exposed() && self.phase.will_publish() && self.phase.is_unconfirmed();
@@ -287,8 +293,7 @@ pub(crate) fn was_cheated(home: &Home) -> bool {
 /// Whether the wallet counts the coin of a penalty or an exit, which has the money of the channel's notes.
 pub(crate) fn has_paid_penalty(home: &Home) -> bool {
     home.report().filter(|it| it.penalty_taken > 0).is_some_and(|report| {
-        let published = report.ending.and_then(|it| it.commitment);
-        let is_exit = published.is_some_and(|it| it.standing == Standing::Unanswered);
+        let is_exit = home.has_exited();
         let ending = report.ending.map(|it| it.txid);
         report.coins.iter().any(|coin| Some(coin.outpoint.txid) != ending || is_exit)
     })

@@ -141,10 +141,13 @@ impl Wallet {
             .filter(move |it| !has_found_money && self.parts.recovery.unasked.contains_key(it))
     }
 
-    /// One that is in service, and without whose backup the wallet cannot tell what it has paid.
+    /// One that had the lost phone's channel, and without whose backup the wallet cannot tell what it
+    /// has paid. One that has ended, or has let the exit be taken, may be gone for good.
     fn relay_whose_backup_is_missed(&self) -> Option<RelayId> {
         self.parts.recovery.unasked_relays().find(|&relay| {
-            !self.parts.directory.status(relay).has_ended()
+            let homes = || self.parts.channels.homes().filter(|it| it.ticket.relay == relay);
+            (homes().any(Home::is_restored) && !homes().any(Home::has_exited))
+                && !self.parts.directory.status(relay).has_ended()
                 && self.doubts_of_history().has(Doubt::SilentRelay(relay))
         })
     }
