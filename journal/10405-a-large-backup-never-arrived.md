@@ -17,7 +17,7 @@ A backup was also cut at 4 MiB, which a channel's own payments can exceed. That 
 
 **Not chosen.** Sending as the link drains keeps each snapshot in the relay's memory for as long as a slow phone reads, and needs a bound and a queue for those. Acknowledgements would too, and apps of 0.9.0 send none.
 
-**Tests.** `a_firm_with_a_whole_payroll_held_gets_its_backup_and_can_pay_again` ends any link whose queue would overflow. `a_sync_is_unfinished_while_a_backup_is_missing`.
+**Tests.** `a_firm_with_a_whole_payroll_held_gets_its_backup_and_can_pay_again` lets no turn overflow a link's queue. At first it cut such a link, and passed without the fix, as the simulator delivers the frames before a cut. `a_sync_is_unfinished_while_a_backup_is_missing` is the other.
 
 **Cost.** Each portion takes a dial, and the relay builds the backup again for it. An app of 0.9.0 waits until its link has been idle for 90 s before it asks for the next, and still takes no backup over 4 MiB.
 A relay that lies can make a restored phone download 16 MiB where it was 4, and as much again by changing the start.

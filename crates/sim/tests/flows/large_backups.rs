@@ -19,9 +19,8 @@ const FIRM: usize = 0;
 const WORKER: usize = 1;
 const RELAY: Party = Party::Replica(0, 0);
 
-/// As a real link does, which has sent nothing of a turn's frames before it has them all. Gives the
-/// bytes that the relay has got through to the firm.
-fn end_links_whose_queues_overflow(world: &mut World) -> Rc<Cell<usize>> {
+/// A real link ends if one turn's frames overflow its queue. Gives the bytes that the firm is sent.
+fn forbid_overflows(world: &mut World) -> Rc<Cell<usize>> {
     let (mut queued, sent) = (BTreeMap::<_, usize>::new(), Rc::new(Cell::new(0)));
     let counted = sent.clone();
     world.tap(move |frame, env| {
@@ -31,7 +30,8 @@ fn end_links_whose_queues_overflow(world: &mut World) -> Rc<Cell<usize>> {
         let bytes = queued.entry((frame.connection, env.now_ms())).or_default();
         *bytes += frame.bytes.len();
         counted.set(counted.get() + frame.bytes.len());
-        if *bytes > Limits::phones().max_queued_bytes { Action::Cut } else { Action::Pass }
+        assert!(*bytes <= Limits::phones().max_queued_bytes, "the link's queue overflows");
+        Action::Pass
     });
     sent
 }
@@ -52,7 +52,7 @@ fn a_firm_with_a_whole_payroll_held_gets_its_backup_and_can_pay_again() {
     assert_eq!(shown!(world, FIRM, Saved), ROWS as usize);
 
     world.restore_from_seed(FIRM);
-    let sent = end_links_whose_queues_overflow(&mut world);
+    let sent = forbid_overflows(&mut world);
     world.wake(FIRM);
     let is_longer = || sent.get() > Limits::phones().max_queued_bytes;
     let is_sure = world.run_until(60_000, |it| is_longer() && it.wallet(FIRM).doubts().is_empty());
