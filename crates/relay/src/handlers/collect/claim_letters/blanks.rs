@@ -42,20 +42,21 @@ impl ClaimLettersHandler<'_> {
             let fits = batch.has_place(face.amount) && places.next().is_some();
             fits.then(|| batch.add(face)).is_some()
         });
-        if total(&faces) > most || faces.iter().all(|&it| letters.is_ready(it)) {
+        if total(&faces) > most
+            || faces.iter().all(|&it| letters.is_ready(it))
+            || !faces.first().is_some_and(|&it| self.may_stand_blank(it))
+        {
             return Vec::new();
         }
-        // No payer's choice makes a blank lock stand longer than a payee can ask for.
-        let margins = self.settings.margins();
+        let finish = |lock: ClaimLock| ClaimLock { is_waivable: faces.len() > 1, ..lock };
+        batch.into_locks().into_iter().map(finish).collect()
+    }
+
+    /// No payer's choice makes a blank lock stand longer than a payee can ask for. A payer may add 1%.
+    fn may_stand_blank(&self, nearest: Face) -> bool {
         let life =
             self.settings.directory.longest_collect().max(2 * self.settings.blank_lead_blocks);
-        let latest = margins.claim_timeout(self.chain.height() + life + margins.cutoff_blocks());
-        let finish = |lock: ClaimLock| ClaimLock {
-            timeout: lock.timeout.min(latest),
-            is_waivable: faces.len() > 1,
-            ..lock
-        };
-        batch.into_locks().into_iter().map(finish).collect()
+        self.settings.margins().cutoff(nearest.expiry) <= self.chain.height() + life + life / 100
     }
 
     /// The payments whose locks would not hold the others up. If the next draft `follows_soon`, those
@@ -153,8 +154,7 @@ impl ClaimLettersHandler<'_> {
             let face = |&hash| {
                 let mail = self.mail.get((session.phone(), hash));
                 let face = mail.filter(|it| it.is_waiting() && it.claim.is_none())?.letter.face;
-                let outlasts = claim.timeout <= margins.claim_timeout(face.expiry);
-                (outlasts && !session.letters().is_in_a_sale(&hash)).then_some(face)
+                (!session.letters().is_in_a_sale(&hash)).then_some(face)
             };
             let faces: Vec<_> = claim.hashes.iter().map(face).collect::<Option<_>>()?;
             let lead = margins.claim_cutoff(claim.timeout).checked_sub(self.chain.height())?;
@@ -162,6 +162,9 @@ impl ClaimLettersHandler<'_> {
                 .then_some(())?;
             all.extend(faces);
         }
+        // Every deadline follows a backed lock, so one that ended sooner would cut its payments' time.
+        let timeout = margins.claim_timeout(all.iter().map(|it| it.expiry).min()?);
+        claims.iter().all(|claim| claim.timeout == timeout).then_some(())?;
         let is_funded = !self.channels.is_unfunded(&tag, self.recent);
         (is_funded && self.chain.is_fresh(self.context.now_ms)).then_some(all)
     }
