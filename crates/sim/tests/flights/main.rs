@@ -10,6 +10,8 @@ mod cuts;
 mod drafts;
 mod hellos;
 mod large_turns;
+mod late_signatures;
+mod long_letters;
 mod merchants;
 mod offers;
 mod outboxes;
