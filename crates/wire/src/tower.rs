@@ -118,6 +118,26 @@ pub enum Remark {
     Refused,
     /// The relay's oldest frame has waited so many milliseconds for the tower's time.
     Backlog(u16),
+    /// With each upload for a channel that has used half of its quota, or more.
+    Filled(Tag, Fill),
+}
+
+/// How much of one channel's quota its records take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Fill {
+    /// Its relay renews it as soon as that suits.
+    Half,
+    /// The rest is for ending its claims and its states, so its relay starts nothing else in it.
+    SevenEighths,
+}
+
+impl Fill {
+    pub fn of(bytes: u64, quota_bytes: u64) -> Option<Self> {
+        match bytes >= quota_bytes - quota_bytes / 8 {
+            true => Some(Self::SevenEighths),
+            false => (bytes >= quota_bytes / 2).then_some(Self::Half),
+        }
+    }
 }
 
 /// A tower tells a relay of a backlog that is at least this long, and this often.

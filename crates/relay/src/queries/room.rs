@@ -84,6 +84,18 @@ impl RoomQuery<'_> {
             && self.has_time_to_renew(connection)
     }
 
+    /// Whether the channel is to come to rest for a splice, however busy it is, as its towers are filling up.
+    pub fn renews_filled(&self, connection: ConnectionId) -> bool {
+        let session = &self.sessions[&connection];
+        let suits = || {
+            session.tag().is_some_and(|tag| self.budget().pays_for_splice(session.phone(), &tag))
+                && self.liquidity.may_renew(self.chain.height())
+                && self.chain.is_steady(self.settings, self.context.now_ms)
+                && self.may_splice_unasked()
+        };
+        session.should_renew() && (session.must_renew() || suits())
+    }
+
     fn has_time_to_renew(&self, connection: ConnectionId) -> bool {
         let session = &self.sessions[&connection];
         // In a greeting it is not known, and the phone judges.

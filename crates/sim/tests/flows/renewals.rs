@@ -1,5 +1,7 @@
 //! A long-lived channel is spliced, so that its towers can drop its records.
 
+mod busy;
+
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::Event;
 use tallyfern_wire::Height;

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tallyfern_wire::tower::Fill;
 use tallyfern_wire::{RelayId, codec};
 
 use super::grants::{GRANT_BYTES, Holder};
@@ -131,6 +132,10 @@ impl<S: Store> Archive<S> {
             .all(|(used, all)| used < all - all / 8)
     }
 
+    pub fn fill_of(&self, name: &ShelfName) -> Result<Option<Fill>> {
+        Ok(self.shelf(name)?.and_then(|it| Fill::of(it.bytes, self.quotas.ticket_bytes)))
+    }
+
     /// Tells whether `old` may become `new`. If so, the caller must make it so.
     pub(super) fn take_shelf_room(
         &mut self,
@@ -149,6 +154,11 @@ impl<S: Store> Archive<S> {
         match (room, name.writer) {
             (Room::Any, _) => Ok(true),
             (_, Writer::Mate(..)) => Ok(fits_quotas && self.can_hold(new.bytes)),
+            // A channel must be able to end its claim and its last state, or it could not be renewed.
+            (Room::Upload(_), Writer::Stamp(key)) if new.bytes > self.quotas.ticket_bytes => {
+                Ok(self.disk == DiskState::Sound
+                    && self.draw_on_grant(Holder::Shelf(name.tag, key), resize)?)
+            }
             (Room::Upload(reach), Writer::Stamp(key)) => {
                 self.take_room(resize, (fits_quotas, reach), Some(Holder::Shelf(name.tag, key)))
             }

@@ -1,7 +1,8 @@
 //! Bringing a phone's channel to rest, and inviting the phone to splice it.
 
 use tallyfern_channel::Channel;
-use tallyfern_wire::{ConnectionId, Tag};
+use tallyfern_wire::tower::Fill;
+use tallyfern_wire::{ConnectionId, Tag, TowerId};
 
 use crate::borrows::InviteSpliceHandler;
 use crate::effects::Timer;
@@ -9,6 +10,14 @@ use crate::parts::channels::Unconfirmed;
 use crate::parts::sessions::Splice;
 
 impl InviteSpliceHandler<'_> {
+    pub fn on_filled(&mut self, tower: TowerId, tag: Tag, fill: Fill) {
+        let group = self.settings.directory.tower(tower).map(|it| it.group);
+        let session = self.channels.phone_of(&tag).and_then(|it| self.sessions.touch_phone(&it));
+        if let Some((session, group)) = session.filter(|it| it.tag() == Some(tag)).zip(group) {
+            session.note_fill((group, tower), fill);
+        }
+    }
+
     pub fn consider_splice(&mut self, connection: ConnectionId) {
         let session = &self.sessions[&connection];
         let Some(tag) =
@@ -19,6 +28,15 @@ impl InviteSpliceHandler<'_> {
         let Splice::NotBefore(at_ms) = session.splice() else { return };
         // Its releases must go ahead, or it could not be backed.
         if self.channels.open(&tag).is_some_and(Channel::has_blank_draft) {
+            return;
+        }
+        let is_open = self.channels.open(&tag).is_some();
+        if is_open && self.room().renews_filled(connection) {
+            if session.must_renew() || self.effects.is_due(at_ms, Timer::Session(connection)) {
+                self.liquidity
+                    .note_renewal(self.chain.height(), self.settings.directory.relays.len());
+                self.sessions[&connection].prepare_splice();
+            }
             return;
         }
         // The phone has lost the relay's signatures, or has seen a conflict that came before the
@@ -59,6 +77,7 @@ impl InviteSpliceHandler<'_> {
                 self.settings,
                 self.context.now_ms,
             )
+            && self.effects.is_due(session.invite_from_ms(), Timer::Session(connection))
         {
             if self.room().may_renew_worn(connection) {
                 self.liquidity

@@ -172,7 +172,8 @@ impl OpenChannelHandler<'_> {
             ));
         }
         let guest_coins = guest.coins.len().min(MAX_FUNDING_COINS);
-        if (fee == 0 || guest_coins > 1)
+        let must_renew = self.sessions[&connection].must_renew();
+        if ((fee == 0 && !must_renew) || guest_coins > 1)
             && !self.budget().pays_for_splice(self.sessions[&connection].phone(), &old)
         {
             return Err("the relay pays for no more of this phone's splices today".into());
@@ -192,8 +193,9 @@ impl OpenChannelHandler<'_> {
         // or else the reserve.
         let least = balances.host.saturating_sub(cost(balances.host)(0));
         let stake = self.stake_coins().stake(room, Some(terms.funding), cost(room)).or_else(|| {
-            let is_needed =
-                self.sessions[&connection].wants_splice() || self.channels.open(&old).is_none();
+            let is_needed = must_renew
+                || self.sessions[&connection].wants_splice()
+                || self.channels.open(&old).is_none();
             is_needed.then_some(())?;
             self.stake_coins().stake(least, Some(terms.funding), cost(least)).or_else(|| {
                 let coins = self.stake_coins().take_from_reserve(cost(least))?;

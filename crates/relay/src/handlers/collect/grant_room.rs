@@ -36,7 +36,7 @@ impl GrantRoomHandler<'_> {
             Remark::Refused => grants.on_refusal(tower, self.context.now_ms),
             // On one tower's word, strangers would get the grants that are kept for renewals.
             Remark::Kept(tag) if grants.on_kept(tag, tower) => self.channels.note_grant(&tag),
-            Remark::Kept(_) => {}
+            Remark::Kept(_) | Remark::Filled(..) => {}
             Remark::Backlog(ms) => self.towers.on_backlog(tower, ms, self.context.now_ms),
         }
     }
