@@ -218,6 +218,10 @@ impl Purse {
             ..PurseWish::of(online.printer.worth(keep)?)
         };
         let wish = wish.lasting(self.lasting, online.phone.directory())?;
+        if wish.amount > 0 && online.phone.wallet().pass().is_some() {
+            online.catch_up().await?;
+            online.renew_pass().await?;
+        }
         if online.phone.keep_purse(wish).is_err() {
             // A sync may bring the money, the channel or a later directory.
             online.catch_up().await?;
@@ -235,7 +239,7 @@ impl Purse {
         if wish.amount == 0 || online.phone.wallet().purses().iter().any(is_full) {
             return Ok(());
         }
-        online.phone.wallet().check_pass_for_purse(wish.amount)?;
+        online.phone.wallet().check_pass_for_wish(&wish)?;
         bail!("the purse is not full. Each sync tries again.")
     }
 }

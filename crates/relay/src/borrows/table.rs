@@ -134,7 +134,7 @@ handler! {
     changes gauges, liquidity, mail, pace, peers, sessions;
     lends closes, payments, receipts;
     reads chain, channels, forwardings, loans, members, notes, recent, releases, rollback, utxos;
-    calls keep_mailbox, room;
+    calls keep_mailbox, limits, room;
 }
 
 handler! {
@@ -193,10 +193,10 @@ handler! {
 
 handler! {
     keep_passes: KeepPassesHandler;
-    changes members, registrar, sessions;
-    lends closes, gauges, mail, pace, payments, peers, receipts, utxos;
+    changes gauges, members, payments, registrar, sessions;
+    lends closes, mail, pace, peers, receipts, utxos;
     reads chain, channels, forwardings, notes, recent, releases, rollback;
-    calls end_session, limits;
+    calls decide_payment, end_session, limits;
 }
 
 handler! {

@@ -80,7 +80,9 @@ fn is_alike_for(own: RelayId, loaded: &Directory, later: &Directory) -> bool {
         }
         it
     };
-    of_concern(loaded) == of_concern(later)
+    // Its phones hear of new limits, or of a revoked registrar, as they dial again.
+    let rules = |it: &Directory| (it.pass_rules(), it.policy().registrar);
+    of_concern(loaded) == of_concern(later) && rules(loaded) == rules(later)
 }
 
 /// Where one spell as the leader stands with the directory.
@@ -214,6 +216,7 @@ impl Driver {
 mod tests {
     use tallyfern_wire::crypto::DhPublic;
     use tallyfern_wire::directory::RelayStatus;
+    use tallyfern_wire::pass::Tier;
     use tallyfern_wire::rotation::SecondKey;
 
     use super::*;
@@ -224,6 +227,13 @@ mod tests {
         it.rotations
             .second_keys
             .push(SecondKey { server: Server::Tower(it.towers[0].id), link_key });
+    }
+
+    fn require_passes(it: &mut Directory) {
+        let mut policy = it.policy();
+        policy.passes.set_tier(Tier { name: "a".into(), payment: 1, day: 1, balance: 1 }).unwrap();
+        policy.passes.require(true).unwrap();
+        it.later = (&policy).into();
     }
 
     #[test]
@@ -244,6 +254,7 @@ mod tests {
         );
         assert!(!is_alike(|it| it.relays[OTHER].link_key = DhPublic([9; 32])));
         assert!(!is_alike(|it| it.relays[OTHER].status = RelayStatus::Draining));
+        assert!(!is_alike(require_passes));
         assert!(!is_alike(|it| it.relays.push(it.relays[0].clone())));
     }
 }

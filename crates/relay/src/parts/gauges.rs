@@ -252,6 +252,19 @@ impl Gauges {
         }
     }
 
+    /// Its payee's pass has no room for the letter, so nobody waits for it.
+    pub fn on_put_aside(&mut self, connection: ConnectionId, hash: PaymentHash) {
+        self.stopwatches.on_put_aside(connection, hash);
+        if self.arrivals.get(&connection).is_some_and(|it| it.0 == hash) {
+            self.arrivals.remove(&connection);
+        }
+        match self.wakes.get_mut(&connection) {
+            Some(Wake { owed: 1, .. }) => drop(self.wakes.remove(&connection)),
+            Some(wake) => wake.owed = wake.owed.saturating_sub(1),
+            None => {}
+        }
+    }
+
     /// A status with only the totals filled in.
     pub fn totals(&self, now_ms: u64) -> LeaderStatus {
         LeaderStatus {

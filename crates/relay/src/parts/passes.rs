@@ -1,28 +1,44 @@
-//! What the registrar has last said of each wallet.
+//! What the registrar has last said of each wallet, and what its phone has heard of that.
 
 use serde::{Deserialize, Serialize};
 use tallyfern_replica::StateView;
 use tallyfern_wire::crypto::DhPublic;
-use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::Directory;
-use tallyfern_wire::pass::{PassEntry, Tier};
-use tallyfern_wire::{Height, PhoneId};
+use tallyfern_wire::pass::{Leeway, PassEntry, Tier};
+use tallyfern_wire::upgrade::{self, DroppedSince09};
+use tallyfern_wire::{Amount, Height, PhoneId, StateNumber, Tag};
 
 use crate::store::{LoadError, PagedTable, Prefix, Readings, Table, stored};
-
-/// A suspended trader has this long to hand in the notes that she took before she knew.
-const NOTES_GRACE_BLOCKS: Height = DEFAULT_EXPIRY_BLOCKS;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PassRecord {
     pub entry: PassEntry,
-    /// When its phone was first told of its suspension.
-    told_at: Option<Height>,
+    told_at: DroppedSince09<Option<Height>>,
+    #[serde(with = "upgrade::added_since_0_9")]
+    leeway: Leeway,
+    #[serde(with = "upgrade::added_since_0_9")]
+    unheard: Option<Unheard>,
+}
+
+/// A limit that is lower than the phone may believe. Each greeting repeats it.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Unheard {
+    limit: Amount,
+    /// The newest state when it was first told. A signature on that may have crossed the news.
+    after: Option<(Tag, StateNumber)>,
 }
 
 impl PassRecord {
-    pub fn takes_notes(&self, height: Height) -> bool {
-        self.told_at.is_none_or(|it| height < it + NOTES_GRACE_BLOCKS)
+    pub fn leeway(&self) -> &Leeway {
+        &self.leeway
+    }
+
+    /// What its wallet's `accept` keeps to, once it has heard.
+    pub fn limit_of_sales(&self, directory: &Directory) -> Amount {
+        let pass = self.entry.pass;
+        directory
+            .tier_of(pass)
+            .map_or(Amount::MAX, |it| if pass.is_suspended { 0 } else { it.balance })
     }
 
     /// A relay that has ended may never say what the wallet has used there.
@@ -59,15 +75,23 @@ impl Passes {
         Some((record, rules.tier_of(record.entry.pass)?.clone()))
     }
 
+    /// Also while passes are off, as its phone then comes to believe that it has no limit.
+    pub fn record(&self, phone: &PhoneId, directory: &Directory) -> Option<&PassRecord> {
+        directory.has_tiers().then(|| self.table.get(phone))?
+    }
+
     pub fn read_ahead(&self, phone: PhoneId, readings: &mut Readings) {
         self.table.read_ahead(phone, readings);
     }
 
     pub fn keep(&mut self, phone: PhoneId, entry: PassEntry) {
-        let known = self.table.get(&phone);
-        if known.is_none_or(|it| it.entry != entry) {
-            let told_at = known.and_then(|it| it.told_at).filter(|_| entry.pass.is_suspended);
-            self.table.insert(phone, PassRecord { entry, told_at });
+        match self.table.get(&phone) {
+            Some(known) if known.entry == entry => {}
+            Some(_) => self.table.edit(&phone).expect("it was just seen").entry = entry,
+            None => {
+                let (told_at, leeway) = Default::default();
+                self.table.insert(phone, PassRecord { entry, told_at, leeway, unheard: None })
+            }
         }
     }
 
@@ -75,11 +99,45 @@ impl Passes {
         self.table.remove(phone);
     }
 
-    pub fn on_told(&mut self, phone: &PhoneId, height: Height) {
-        let is_news = |it: &PassRecord| it.entry.pass.is_suspended && it.told_at.is_none();
-        if self.table.get(phone).is_some_and(is_news) {
-            self.table.edit(phone).into_iter().for_each(|it| it.told_at = Some(height));
+    /// It writes nothing unless that is news.
+    pub fn set_leeway(&mut self, phone: &PhoneId, leeway: Leeway) {
+        if self.table.get(phone).is_some_and(|it| it.leeway != leeway) {
+            self.table.edit(phone).expect("it was just seen").leeway = leeway;
         }
+    }
+
+    /// `newest` is its channel's newest state. Tells whether the phone may believe in a higher limit.
+    pub fn on_told(
+        &mut self,
+        phone: &PhoneId,
+        limit: Amount,
+        newest: Option<(Tag, StateNumber)>,
+    ) -> bool {
+        let Some(record) = self.table.get(phone) else { return false };
+        let first = record.unheard.filter(|it| it.limit == limit);
+        let is_lower = record.leeway.may_believe_more_than(limit);
+        let unheard = is_lower.then(|| first.unwrap_or(Unheard { limit, after: newest }));
+        if record.unheard != unheard {
+            self.table.edit(phone).expect("it was just seen").unheard = unheard;
+        }
+        is_lower
+    }
+
+    /// Its phone has answered this state. Tells whether it must have read its limit first.
+    pub fn on_step(
+        &mut self,
+        phone: &PhoneId,
+        (tag, state): (Tag, StateNumber),
+        height: Height,
+    ) -> bool {
+        let Some(unheard) = self.table.get(phone).and_then(|it| it.unheard) else { return true };
+        let has_heard = unheard.after.is_none_or(|(then, newest)| then != tag || newest < state);
+        if has_heard {
+            let record = self.table.edit(phone).expect("it was just seen");
+            record.leeway.on_heard(unheard.limit, height);
+            record.unheard = None;
+        }
+        has_heard
     }
 
     /// The last member that this registrar has heard of. `None` once it has heard of all.

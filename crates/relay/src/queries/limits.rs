@@ -1,54 +1,105 @@
-//! What a wallet's pass allows: a payment, a letter, a deposit and a channel.
+//! What a wallet's pass allows. A limit is asked once, before anybody relies on the answer:
+//!
+//! | Money | Is judged |
+//! | --- | --- |
+//! | A payment or a note that goes out | As it is offered, and as it is saved |
+//! | A payment that comes in | At the first notice that a relay takes, and so before any ticket |
+//! | A sale in notes | By its trader's `accept`. The relay judges it whole, when she releases it |
+//! | A deposit | At its funding |
+//!
+//! What has passed is never judged again, and no limit stops a withdrawal.
 
 use tallyfern_channel::State;
 use tallyfern_wire::pass::{Allowance, Barrier, Hour, Usage};
 use tallyfern_wire::peer::Marks;
-use tallyfern_wire::phone::Rejection;
-use tallyfern_wire::{Amount, PhoneId, Tag};
+use tallyfern_wire::phone::{Goods, Rejection};
+use tallyfern_wire::{Amount, Height, PhoneId, Tag};
 
 use crate::borrows::LimitsQuery;
 use crate::parts::passes::PassRecord;
 use crate::parts::payments::{Destination, Offered, Payment};
 
-/// A trader takes notes with no coverage, up to her limit, while letters fill that limit too.
-const NOTES_FACTOR: Amount = 2;
-
 impl LimitsQuery<'_> {
     /// Gives the hour that the payment counts in, if it does.
     pub fn check_offer(&self, payer: PhoneId, offer: &Offered) -> Result<Option<Hour>, Rejection> {
+        // One sale can take a whole purse.
+        let purse = || match offer.to {
+            Destination::Purse(terms) => self.payments.notes_in(payer, terms.purse).sum(),
+            Destination::Payee(..) => 0,
+        };
+        let amount = offer.face.amount;
+        self.check_spending(payer, || amount.saturating_add(purse()), amount)
+    }
+
+    /// As [`Self::check_offer`], for a payment that is proposed and so may count already.
+    pub fn check_saving(&self, payment: &Payment) -> Result<Option<Hour>, Rejection> {
+        let (amount, now) = (payment.face.amount, Hour::of(self.chain.height()));
+        let counts = payment.counted_in().is_some_and(|it| it.is_within_day_of(now));
+        self.check_spending(payment.payer, || amount, if counts { 0 } else { amount })
+    }
+
+    /// For a payment of this `size`, which adds `more` to the day's sum.
+    fn check_spending(
+        &self,
+        payer: PhoneId,
+        size: impl FnOnce() -> Amount,
+        more: Amount,
+    ) -> Result<Option<Hour>, Rejection> {
         let directory = &self.settings.directory;
         let Some((record, tier)) = self.members.passes().limiting(&payer, directory) else {
             return Ok(None);
         };
-        let amount = offer.face.amount;
-        // One sale can take a whole purse.
-        let as_one = match offer.to {
-            Destination::Purse(terms) => self.payments.notes_in(payer, terms.purse).sum(),
-            Destination::Payee(..) => 0,
-        };
         let checks = [
             (!record.entry.pass.is_suspended, Rejection::Suspended),
-            (amount.saturating_add(as_one) <= tier.payment, Rejection::PaymentLimit),
-            (amount.saturating_add(self.spent(payer, record)) <= tier.day, Rejection::DayLimit),
+            (size() <= tier.payment, Rejection::PaymentLimit),
+            (more.saturating_add(self.spent(payer, record)) <= tier.day, Rejection::DayLimit),
             (record.is_complete(directory), Rejection::LimitsUnknown),
         ];
         checks.into_iter().try_for_each(|(passed, reason)| passed.then_some(()).ok_or(reason))?;
         Ok(Some(Hour::of(self.chain.height())))
     }
 
+    /// A note always gets its letter, as its payee may have given goods for it.
     pub fn check_letter(&self, payee: PhoneId, amount: Amount, marks: Marks) -> Option<Barrier> {
-        (!marks.was_taken).then_some(())?;
-        let is_note = marks.is_note;
+        (!marks.was_taken && !marks.is_note).then(|| self.check_income(payee, amount))?
+    }
+
+    pub fn has_limits(&self, phone: PhoneId) -> bool {
+        self.members.passes().limiting(&phone, &self.settings.directory).is_some()
+    }
+
+    /// For notes that are worth `amount`, and of which the last was first backed at `backed_at`.
+    pub fn check_sale(
+        &self,
+        payee: PhoneId,
+        (amount, backed_at): (Amount, Height),
+        goods: Goods,
+    ) -> Option<Barrier> {
+        let barrier = self.check_income(payee, amount)?;
+        let (record, _) = self.members.passes().limiting(&payee, &self.settings.directory)?;
+        let could_accept = self.fits(payee, record, amount, record.leeway().ceiling(backed_at));
+        (goods == Goods::Kept || !could_accept).then_some(barrier)
+    }
+
+    fn check_income(&self, payee: PhoneId, amount: Amount) -> Option<Barrier> {
         let (record, tier) = self.members.passes().limiting(&payee, &self.settings.directory)?;
-        if record.entry.pass.is_suspended && !(is_note && record.takes_notes(self.chain.height())) {
+        if record.entry.pass.is_suspended {
             return Some(Barrier::Suspended);
         }
-        let limit = tier.balance.saturating_mul(if is_note { NOTES_FACTOR } else { 1 });
-        let coming = self.besides(payee, record).saturating_add(amount);
         // It has a second channel, at its home, whose balance this relay does not know.
         let is_away = !record.entry.is_home && self.channels.current(&payee).is_some();
-        let fits = limit.checked_sub(coming).is_some_and(|most| self.has_at_most(payee, most));
-        (!fits || (is_away && !is_note)).then_some(Barrier::Balance)
+        (is_away || !self.fits(payee, record, amount, tier.balance)).then_some(Barrier::Balance)
+    }
+
+    fn fits(&self, phone: PhoneId, record: &PassRecord, amount: Amount, limit: Amount) -> bool {
+        let coming = self.besides(phone, record).saturating_add(amount);
+        limit.checked_sub(coming).is_some_and(|most| self.has_at_most(phone, most))
+    }
+
+    /// All that counts towards its limit for a balance.
+    pub fn balance(&self, phone: PhoneId, record: &PassRecord) -> Amount {
+        let in_channel = self.in_channel(phone, |state| self.undelivered(state));
+        self.besides(phone, record).saturating_add(in_channel.unwrap_or(0))
     }
 
     /// For a channel in which the phone is to have `balance`, and that may be a splice of `old`.

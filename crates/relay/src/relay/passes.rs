@@ -1,6 +1,8 @@
 //! Routes the registrar's link, and the requests for channels that may have to wait for it.
 
 use tallyfern_channel::Violation;
+use tallyfern_wire::ConnectionId;
+use tallyfern_wire::channel::Step;
 
 use super::{Relay, speaker};
 use crate::io::Input;
@@ -34,6 +36,17 @@ impl Relay {
     pub(super) fn on_channel_request(&mut self, request: ChannelRequest) -> Result<(), Violation> {
         let request = self.parts.keep_passes().hold_request(request);
         request.map_or(Ok(()), |it| self.parts.open_channel().on_phone_request(it))
+    }
+
+    /// Its pass comes first, as the step may save payments.
+    pub(super) fn on_phone_step(
+        &mut self,
+        connection: ConnectionId,
+        step: Step,
+    ) -> Result<(), Violation> {
+        self.parts.keep_passes().on_step(connection, step.state);
+        self.parts.keep_passes().judge_proposed(connection);
+        self.parts.update_channel().on_phone_step(connection, step)
     }
 
     /// Takes up the requests that wait no longer.

@@ -7,15 +7,13 @@ use tallyfern_wire::currency::shown;
 use crate::refusal::Code;
 use crate::{Refusal, Units};
 
-/// Refuses orders that the pass is known to stop. Unless the relay has just said what the wallet
-/// has paid, that counts for nothing, as its day may be over.
+/// Refuses orders that the pass is known to stop. `is_fresh` is as for [`Wallet::left_of_day`].
 pub(super) fn check(wallet: &Wallet, orders: &[Order], is_fresh: bool) -> Result<(), Refusal> {
     let Some(pass) = wallet.pass().filter(|_| !orders.is_empty()) else { return Ok(()) };
     let refusal = |cause| Refusal::new(Code::OverLimit, format!("nothing was paid, as {cause}"));
     pass.check_suspension().map_err(|cause| refusal(cause.to_string()))?;
     let Units(needed) = orders.iter().map(|it| Units(it.amount)).sum();
-    let used = wallet.amount_in_outbox().saturating_add(if is_fresh { pass.spent } else { 0 });
-    let left = pass.day_limit.saturating_sub(used);
+    let left = wallet.left_of_day(is_fresh).unwrap_or(Amount::MAX);
     if needed <= left {
         return Ok(());
     }

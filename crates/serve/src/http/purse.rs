@@ -126,7 +126,12 @@ async fn put_purse(
     };
     let wish = wish.lasting(payments::span(new.lasting)?, outline.directory());
     let wish = wish.map_err(Refusal::invalid)?;
-    let keep = alone(&desk, &shared, move |office, phone| {
+    let mut seat = desk.seat(&shared).await?;
+    if wish.amount > 0 {
+        seat.renew_pass().await;
+    }
+    let keep = desk.read(move |office, _| {
+        let phone = seat.phone_mut();
         token.admit_purse(office, phone.wallet(), &wish)?;
         phone.keep_purse(wish)?;
         Ok(Purses::of(phone.wallet()))

@@ -1,6 +1,9 @@
 //! Passes: who gets a channel, the limits, and suspensions.
 
+mod coins;
 mod rig;
+mod sales;
+mod saving;
 mod support;
 
 use std::cell::Cell;
@@ -75,6 +78,12 @@ fn finish_with_refunds(world: &mut World, amounts: &[Amount]) {
         findings.len() == amounts.len() && findings.iter().zip(amounts).all(is_expected),
         "{findings:#?}"
     );
+}
+
+/// `World::finish` pays every wallet once more, which a limit would stop.
+fn finish_unlimited(world: &mut World, mut operator: Operator) {
+    operator.require_passes(world, false);
+    world.finish();
 }
 
 /// She has paid 20,000 of her 25,000.
@@ -445,20 +454,6 @@ fn a_purse_is_one_payment_and_a_trader_keeps_notes_that_she_took_before_she_knew
     assert_eq!(world.accept_notes(1, &code).err(), Some(AcceptError::Barred(Barrier::Suspended)));
     operator.suspend(&mut world, 1, false);
     world.finish();
-}
-
-#[test]
-fn notes_reach_a_suspended_wallet_for_only_a_day_after_it_was_told() {
-    let (mut world, operator) = market(Shape::default());
-    operator.suspend(&mut world, 1, true);
-    visit(&mut world, 1);
-    world.mine(DEFAULT_EXPIRY_BLOCKS);
-    world.run_for(20_000);
-    world.keep_purse(0, PAYMENT, 200, Some(1)).unwrap();
-    sync(&mut world, 0);
-    world.pay_from_purse(0, 1, 2550).unwrap();
-    [0, 1].into_iter().for_each(|phone| visit(&mut world, phone));
-    assert_eq!(in_channel(&world, 1), BALANCE);
 }
 
 #[test]

@@ -82,6 +82,15 @@ impl Funds {
         }
     }
 
+    /// A payout comes from plain coins, even beside an open channel.
+    pub fn withdrawing_from_channel(&self) -> Amount {
+        if self.is_paying_out() { 0 } else { self.withdrawing() }
+    }
+
+    pub fn is_paying_out(&self) -> bool {
+        matches!(self.wish, Some(Wish::PayOut(_)))
+    }
+
     pub fn drop_wish(&mut self) {
         self.edit().wish = None;
     }

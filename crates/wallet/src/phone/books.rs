@@ -414,6 +414,7 @@ impl<'a> Page<'a> {
                     (&self.wallet.parts.unburied.recent, self.books.sources.iter());
                 let payout =
                     sources.find_map(|it| recent.spender_of(it.outpoint)).map(Topic::PaidOut);
+                let splice = splice.filter(|_| turn.paid_out.is_none());
                 self.books.open.extend(splice.or(payout).zip(made));
             } else {
                 self.write(None, |it| {

@@ -68,7 +68,7 @@ impl Store {
 impl Phone {
     /// See [`crate::Wallet::keep_purse`].
     pub fn keep_purse(&mut self, wish: PurseWish) -> Result<(), Error> {
-        self.wallet.check_pass_for_purse(wish.amount)?;
+        self.wallet.check_pass_for_wish(&wish)?;
         self.wallet.keep_purse(wish)?;
         self.finish_turn()
     }

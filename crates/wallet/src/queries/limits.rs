@@ -1,10 +1,14 @@
 //! How much more money the wallet's pass lets in. Its relay decides, and the wallet only avoids asking in vain.
 
 use tallyfern_wire::Amount;
+use tallyfern_wire::channel::SPLICE_FEE;
 use tallyfern_wire::pass::Barrier;
 
 use crate::borrows::MoneyQuery;
-use crate::records::coins::{OwnCoin, largest};
+use crate::records::coins::OwnCoin;
+
+/// Less is not worth a deposit or a withdrawal of its own.
+const LEAST_PART: Amount = 2 * SPLICE_FEE + 1;
 
 impl MoneyQuery<'_> {
     /// `None` if no limit is known. It is negative while the wallet has more than its limit.
@@ -21,23 +25,40 @@ impl MoneyQuery<'_> {
         Some(if allowance.pass.is_suspended { 0 } else { room })
     }
 
-    /// Those of `coins` that fit. The others stay plain coins, until they fit or are withdrawn.
+    /// Those of `coins` that fit, and one more if a part of it does. The others stay plain coins, until
+    /// they fit or are withdrawn.
     pub fn within_limit(&self, coins: Vec<OwnCoin>) -> Vec<OwnCoin> {
-        self.fitting(coins, self.funds.withdrawing())
-    }
-
-    /// What a withdrawal of `needed` can draw from coins that are over the limit without it.
-    pub fn freed_by(&self, needed: Amount) -> Amount {
-        let sum = |leaving| OwnCoin::sum(&self.fitting(largest(&self.funds.coins), leaving));
-        sum(needed).saturating_sub(sum(0))
-    }
-
-    fn fitting(&self, mut coins: Vec<OwnCoin>, leaving: Amount) -> Vec<OwnCoin> {
         let Some(room) = coins.first().and_then(|_| self.room_for_money()) else { return coins };
         // A splice that adds nothing to the balance is always allowed.
+        let leaving = self.funds.withdrawing_from_channel();
         let mut room = room.max(0) as u128 + u128::from(leaving);
-        coins.retain(|it| room.checked_sub(it.coin.amount.into()).map(|it| room = it).is_some());
-        coins
+        let (mut fitting, others): (Vec<_>, Vec<_>) = (coins.into_iter())
+            .partition(|it| room.checked_sub(it.coin.amount.into()).map(|it| room = it).is_some());
+        // A funding has one output for the phone beside the channel, and a withdrawal takes that.
+        if leaving == 0 && room >= self.least_part().into() {
+            fitting.extend(others.into_iter().find(|it| it.coin.amount >= 2 * LEAST_PART));
+        }
+        fitting
+    }
+
+    /// A new channel takes it in for nothing. A splice has a fee, which no small payment may bring about.
+    fn least_part(&self) -> Amount {
+        let tier = self.funds.allowance.and_then(|it| self.directory.tier_of(it.pass));
+        let limit = tier.filter(|_| self.channels.home.is_some()).map_or(0, |it| it.balance);
+        LEAST_PART.max(limit / 2)
+    }
+
+    /// What comes back as change, if a funding takes in these coins from [`Self::within_limit`].
+    pub fn change_from(&self, coins: &[OwnCoin]) -> Amount {
+        let room = self.room_for_money().filter(|_| self.funds.withdrawing_from_channel() == 0);
+        let over = room.map_or(0, |it| i128::from(OwnCoin::sum(coins)) - it.max(0));
+        if over > 0 { LEAST_PART.max(over as Amount) } else { 0 }
+    }
+
+    /// Whether some of the wallet's coins stay out of its channel only because of the pass.
+    pub fn has_coins_over_limit(&self) -> bool {
+        let fitting = self.within_limit(self.funds.coins.clone());
+        fitting.len() < self.funds.coins.len() || self.change_from(&fitting) > 0
     }
 
     /// For notes that are worth `amount`, with all else that has been accepted and not yet claimed.

@@ -40,7 +40,8 @@ impl<'a> MoneyQuery<'a> {
         let is_short = |home: &Home| home.channel.state().balances.guest < self.held_back();
         let owes = || self.has_debts() && self.channels.usable_home().is_some_and(is_short);
         let sum = OwnCoin::sum(coins);
-        (self.funds.stays && sum > 2 * SPLICE_FEE) || (sum > SPLICE_FEE && owes())
+        !self.funds.is_paying_out()
+            && ((self.funds.stays && sum > 2 * SPLICE_FEE) || (sum > SPLICE_FEE && owes()))
     }
 
     pub fn has_coins_to_deposit(&self) -> bool {
@@ -167,7 +168,7 @@ impl<'a> MoneyQuery<'a> {
             let going: Amount = self.outgoing.iter().filter(unlocked).map(Outgoing::total).sum();
             balance.channel = state.balances.guest;
             balance.spendable = (balance.channel + self.coming())
-                .saturating_sub(going + self.held_back() + self.funds.withdrawing());
+                .saturating_sub(going + self.held_back() + self.funds.withdrawing_from_channel());
         }
         // What a read-only file remembers is not there to be spent.
         balance.spendable = self.ownership.check_writer().map_or(0, |()| balance.spendable);

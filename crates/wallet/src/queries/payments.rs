@@ -173,7 +173,7 @@ impl<'a> PaymentsQuery<'a> {
         }
         let total = |hash: &PaymentHash| self.outgoing.get(hash).map_or(0, Outgoing::total);
         let promised = self.money().held_back()
-            + self.funds.withdrawing()
+            + self.funds.withdrawing_from_channel()
             + offered.iter().map(total).sum::<Amount>();
         let mut funds = home.channel.newest_state().balances.guest.saturating_sub(promised);
         let affordable =

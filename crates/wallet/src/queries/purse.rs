@@ -51,10 +51,7 @@ impl<'a> PurseQuery<'a> {
                 && !self.incoming.has_unfinished_claims(|line| self.channels.is_restored_line(line))
                 && self.money().farewell_payout().is_none()
         });
-        let mut amounts = may_refill.then(|| wish.amounts()).flatten().unwrap_or_default();
-        for note in self.purses.kept_for(wish).iter().flat_map(|it| self.notes_in(it.id)) {
-            amounts.binary_search(&note.face.amount).map(|at| amounts.remove(at)).ok();
-        }
+        let amounts = if may_refill { self.lacking(wish) } else { Vec::new() };
         if amounts.is_empty() {
             return amounts;
         }
@@ -69,6 +66,15 @@ impl<'a> PurseQuery<'a> {
         let kept = self.purses.all.iter().filter(|it| !it.is_retired);
         let places = MAX_NOTES.saturating_sub(kept.map(|it| self.notes_in(it.id).len()).sum());
         amounts.into_iter().take(places).take_while(fits).collect()
+    }
+
+    /// The notes of the wish that are neither locked nor in the outbox.
+    pub fn lacking(&self, wish: &PurseWish) -> Vec<Amount> {
+        let mut amounts = wish.amounts().unwrap_or_default();
+        for note in self.purses.kept_for(wish).iter().flat_map(|it| self.notes_in(it.id)) {
+            amounts.binary_search(&note.face.amount).map(|at| amounts.remove(at)).ok();
+        }
+        amounts
     }
 
     fn is_awaited(&self, hash: PaymentHash) -> bool {

@@ -2,11 +2,12 @@
 
 use tallyfern_wire::Amount;
 use tallyfern_wire::pass::{Allowance, Tier, WalletId};
+use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::text::visible;
 
 use crate::records::outgoing::OutgoingStage;
 use crate::records::pass::OwnPass;
-use crate::records::purse::PurseError;
+use crate::records::purse::{PurseError, PurseWish};
 use crate::wallet::Wallet;
 
 impl Wallet {
@@ -29,21 +30,32 @@ impl Wallet {
         })
     }
 
-    /// What will count towards its limit for a day, once it is saved.
-    pub fn amount_in_outbox(&self) -> Amount {
+    /// The most that its pass lets it pay today, after its outbox. Unless its relay has just said what
+    /// it has paid, that counts for nothing, as its day may be over.
+    pub fn left_of_day(&self, is_fresh: bool) -> Option<Amount> {
         let queued = self.parts.outgoing.iter().filter(|it| it.stage == OutgoingStage::Queued);
-        queued.map(|it| it.face.amount).sum()
+        let (pass, queued) = (self.pass()?, queued.map(|it| it.face.amount).sum::<Amount>());
+        let used = queued.saturating_add(if is_fresh { pass.spent } else { 0 });
+        Some(pass.day_limit.saturating_sub(used))
     }
 
-    /// Whether its relay would let a purse have `amount`, as of the last sync.
+    /// Whether its relay would let a purse have `amount` on any day, as of the last sync.
     pub fn check_pass_for_purse(&self, amount: Amount) -> Result<(), PurseError> {
         let Some(pass) = self.pass().filter(|_| amount > 0) else { return Ok(()) };
         pass.check_suspension().and(pass.check_size(amount)).map_err(PurseError::Pass)
     }
 
+    /// The relay holds each note to the pass by itself, and so would fill a purse in part.
+    pub fn check_pass_for_wish(&self, wish: &PurseWish) -> Result<(), PurseError> {
+        self.check_pass_for_purse(wish.amount)?;
+        let needed: Amount = self.parts.notes().lacking(wish).iter().sum();
+        let is_fresh = self.parts.link.session().is_some_and(|it| it.is_welcomed());
+        let fits = self.left_of_day(is_fresh).is_none_or(|left| needed <= left);
+        fits.then_some(()).ok_or(PurseError::Pass(Rejection::DayLimit))
+    }
+
     /// Whether coins stay out of the channel only because of the pass.
     pub fn has_coins_over_limit(&self) -> bool {
-        let coins = &self.parts.funds.coins;
-        self.parts.money().within_limit(coins.clone()).len() < coins.len()
+        self.parts.money().has_coins_over_limit()
     }
 }

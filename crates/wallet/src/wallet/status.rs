@@ -268,9 +268,12 @@ impl Wallet {
             self.parts.funds.plain_money(|_| true) + self.parts.channels.spliced_in()
         };
         // Pending money and a withdrawal are shown apart, wherever they lie.
-        let mut apart = (self.parts.money().held_back() + withdrawing)
-            .saturating_sub(channel + self.parts.money().coming());
         let has_channel = self.parts.channels.home.is_some();
+        let is_beside_channel = has_channel && self.parts.funds.is_paying_out();
+        let from_coins = if is_beside_channel { withdrawing.min(on_chain) } else { 0 };
+        on_chain -= from_coins;
+        let mut apart = (self.parts.money().held_back() + withdrawing - from_coins)
+            .saturating_sub(channel + self.parts.money().coming());
         let mut pots = [&mut on_chain, &mut closing];
         pots.rotate_left(has_channel.into());
         for pot in pots {

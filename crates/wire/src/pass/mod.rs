@@ -1,12 +1,14 @@
 //! Passes: who may have a channel, and within which limits. See `docs/operating/registrar.md`.
 
 mod id;
+mod leeway;
 mod link;
 mod spending;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::id::{NotAWalletId, WalletId};
+pub use self::leeway::Leeway;
 pub use self::link::{FromRegistrar, MAX_PASS_ENTRIES, PassEntry, ToRegistrar, Usage};
 pub use self::spending::{Hour, Spending};
 use crate::Amount;
@@ -131,6 +133,11 @@ impl Directory {
     /// `None` unless it requires passes.
     pub fn pass_rules(&self) -> Option<PassRules> {
         (!self.later.0.is_empty()).then(|| self.policy().passes).filter(PassRules::are_required)
+    }
+
+    /// Whether it requires passes, or may have done so before.
+    pub fn has_tiers(&self) -> bool {
+        !self.later.0.is_empty() && !self.policy().passes.tiers.is_empty()
     }
 
     /// `None` unless it requires passes.

@@ -17,6 +17,10 @@ impl Hour {
         Self(height / (DEFAULT_EXPIRY_BLOCKS / HOURS_A_DAY))
     }
 
+    pub fn is_within_day_of(self, now: Self) -> bool {
+        self >= now.day_before()
+    }
+
     /// The first that still counts. So a payment counts for 24 to 25 hours.
     fn day_before(self) -> Self {
         Self(self.0.saturating_sub(HOURS_A_DAY))

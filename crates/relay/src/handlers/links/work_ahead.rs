@@ -57,7 +57,7 @@ impl WorkAheadHandler<'_> {
         self.mail.read_ahead(phone, &mut readings);
         self.channels.read_ahead(phone, &mut readings);
         self.payments.read_ahead_of(phone, &mut readings);
-        if self.settings.directory.pass_rules().is_some() {
+        if self.settings.directory.has_tiers() {
             self.members.passes().read_ahead(phone, &mut readings);
             self.payments.spendings().read_ahead(phone, &mut readings);
         }

@@ -231,6 +231,10 @@ impl Stopwatches {
         self.take(connection, Goal::Saved, hash);
     }
 
+    pub fn on_put_aside(&mut self, connection: ConnectionId, hash: PaymentHash) {
+        self.take(connection, Goal::Paid, hash);
+    }
+
     fn take(&mut self, connection: ConnectionId, goal: Goal, hash: PaymentHash) -> Option<Watch> {
         self.sessions.get_mut(&connection)?.payments[goal as usize].remove(&hash)
     }

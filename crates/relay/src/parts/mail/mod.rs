@@ -185,6 +185,15 @@ impl Mailboxes {
         self.table.insert(mail.key(), mail);
     }
 
+    /// For a waiting note whose sale has passed its payee's limits, and counts towards them from now on.
+    pub fn pass_note(&mut self, name: impl LetterName) {
+        let key = self.get(name).filter(|it| it.unjudged.is_some()).map(Mail::key);
+        if let Some(mail) = key.and_then(|key| self.table.edit(&key)) {
+            mail.unjudged = None;
+            self.totals.set(mail, true);
+        }
+    }
+
     pub fn keep_upstream(
         &mut self,
         name: impl LetterName,

@@ -48,6 +48,9 @@ pub(crate) struct Mail {
     /// Its key, if that is not its hash.
     #[serde(with = "upgrade::added_since_0_7")]
     pub(super) alias: Option<LetterKey>,
+    /// If it is a note whose sale has yet to pass its payee's limits: when it was first backed.
+    #[serde(with = "upgrade::added_since_0_9")]
+    pub unjudged: Option<Height>,
 }
 
 /// The order in which letters are shown: crowded ones last, and then nearest expiry first.
@@ -78,7 +81,13 @@ impl Mail {
             is_note: false,
             stake: 0,
             alias: None,
+            unjudged: None,
         }
+    }
+
+    /// For a note. One that was never backed is as new as any.
+    pub fn awaiting_judgement(self, backed_at: Option<Height>) -> Self {
+        Self { unjudged: Some(backed_at.unwrap_or(Height::MAX)), ..self }
     }
 
     pub fn key(&self) -> LetterKey {

@@ -130,6 +130,10 @@ impl Payment {
         Self { counted_in, ..self }
     }
 
+    pub fn counted_in(&self) -> Option<Hour> {
+        self.counted_in
+    }
+
     pub fn outcome(&self) -> Option<Outcome> {
         match self.status {
             PaymentStatus::Ended(outcome) => Some(outcome),

@@ -1,10 +1,10 @@
 //! What each payer with a pass has paid at this relay within the last day.
 
 use tallyfern_replica::StateView;
-use tallyfern_wire::PhoneId;
-use tallyfern_wire::pass::Spending;
+use tallyfern_wire::pass::{Hour, Spending};
+use tallyfern_wire::{PaymentHash, PhoneId};
 
-use super::Payment;
+use super::{Payment, Payments};
 use crate::store::{LoadError, PagedTable, Prefix, Readings, stored};
 
 pub(crate) struct Spendings {
@@ -12,6 +12,17 @@ pub(crate) struct Spendings {
 }
 
 stored!(Spendings: table);
+
+impl Payments {
+    /// For a payment that is proposed. It counts for a day from its saving, however late that comes.
+    pub fn count_in(&mut self, hash: &PaymentHash, hour: Option<Hour>) {
+        if let Some(payment) = self.table.get(hash).filter(|it| it.counted_in != hour) {
+            self.spendings.take_back(payment);
+            self.change(hash, |it| it.counted_in = hour);
+            self.table.get(hash).inspect(|it| self.spendings.count(it));
+        }
+    }
+}
 
 impl Spendings {
     pub fn open(state: &StateView) -> Result<Self, LoadError> {

@@ -137,6 +137,23 @@ impl Letters {
         self.sales().filter(waits).flat_map(|it| &it.notes).map(|it| it.hash).collect()
     }
 
+    /// Those that are ready to be released, and have a note that has yet to pass its payee's limits.
+    pub fn unjudged_sales(&self, mail: Mailbox, now_ms: u64) -> Vec<(Vec<Face>, Goods)> {
+        let waiting = std::cell::LazyCell::new(|| self.waiting_notes(mail, now_ms));
+        let released = self.attempts.keys().filter_map(|it| mail.get(it));
+        let mut sales = BTreeMap::new();
+        for face in released.filter(|it| it.unjudged.is_some()).map(|it| it.letter.face) {
+            let sale = self.sales.of(&face.hash);
+            let first = sale.map_or(face, |it| it.notes[0]);
+            let whole =
+                || sale.map_or((vec![face], Goods::Kept), |it| (it.notes.clone(), it.goods));
+            if !waiting.contains(&face.hash) {
+                sales.entry((first.expiry, first.hash)).or_insert_with(whole);
+            }
+        }
+        sales.into_values().collect()
+    }
+
     /// The origin and expiry of each letter that the phone has neither released nor named.
     fn unread(&self, mail: Mailbox) -> BTreeSet<(RelayId, Height)> {
         let is_unanswered = |it: &&_| self.shown.token(it).is_none() && self.sales.of(it).is_none();

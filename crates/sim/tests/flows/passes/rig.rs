@@ -92,6 +92,13 @@ impl Operator {
         self.start(world);
     }
 
+    /// Of the tier `basic`.
+    pub fn limit_balance(&mut self, world: &mut World, balance: Amount) {
+        let tier = Tier { balance, ..self.policy.passes.tiers()[0].clone() };
+        self.policy.passes.set_tier(tier).unwrap();
+        self.require_passes(world, true);
+    }
+
     pub fn start(&self, world: &mut World) {
         let (liaison, links) = (Liaison::new(self.folder.book().unwrap()), BTreeMap::new());
         world.replace(

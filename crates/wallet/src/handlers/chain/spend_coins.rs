@@ -11,7 +11,7 @@ use crate::borrows::SpendCoinsHandler;
 use crate::io::Event;
 use crate::parts::chain::facts::Facts;
 use crate::records::coins::{OwnCoin, Payout, Wish};
-use crate::records::home::Home;
+use crate::records::home::{Custody, Home};
 use crate::records::orders::FundsError;
 use crate::records::transfer::Transfer;
 
@@ -39,7 +39,15 @@ impl SpendCoinsHandler<'_> {
         Payout { keeps: self.money().kept_from(wish.to).saturating_sub(others), ..wish }
     }
 
-    /// `withdraw`, or with no amount `leave`, for a wallet that has no channel.
+    /// Whether its plain coins alone can pay this withdrawal, though the wallet has a channel.
+    pub fn pays_out_beside_channel(&self, amount: Amount, to: VerifyKey) -> bool {
+        let wish = Payout { amount: Some(amount), to, coins: 0, keeps: 0 };
+        let coins = self.coins_for(wish, |_| true);
+        self.channels.usable_home().is_some_and(|it| it.custody == Custody::Own)
+            && self.keeping_back(wish, &coins).is_covered_by(&coins)
+    }
+
+    /// `withdraw`, or with no amount `leave`, from plain coins.
     pub fn pay_out(&mut self, amount: Option<Amount>, to: VerifyKey) -> Result<(), FundsError> {
         let wish = Payout { amount, to, coins: 0, keeps: 0 };
         let wants_channel = self.funds.stays || self.funds.opening.is_some();
@@ -147,9 +155,15 @@ impl SpendCoinsHandler<'_> {
     pub fn advance_payout(&mut self, facts: &Facts) {
         let Some(Wish::PayOut(mut wish)) = self.funds.wish else { return };
         if wish.coins == 0 && self.channels.home.is_some() {
-            // A funding took the coins first.
-            self.funds.pay_out_from_channel(wish);
-            return;
+            // A funding has taken the coins first.
+            if !wish.amount.is_some_and(|it| self.pays_out_beside_channel(it, wish.to)) {
+                return self.funds.pay_out_from_channel(wish);
+            }
+            // A splice may yet take them, and only a close would get rid of it.
+            let is_asked_for = self.link.session().is_some_and(|it| it.application.is_under_way());
+            if is_asked_for || self.channels.next.is_some() {
+                return;
+            }
         }
         if wish.coins == 0 {
             let statuses: Option<Vec<_>> =

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use bitcoin::OutPoint;
 use tallyfern_channel::tx::MAX_FUNDING_COINS;
 use tallyfern_channel::{Basis, Channel, ChannelKeys, Draft, Stake, Violation, require};
 use tallyfern_wire::Amount;
-use tallyfern_wire::chain::{Coin, OutputStatus, is_commitment};
+use tallyfern_wire::chain::{Coin, OutputStatus, coin_script, is_commitment};
 use tallyfern_wire::channel::{self, MAX_RETURNED_COINS, Open, SPLICE_FEE};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
@@ -79,21 +80,41 @@ impl OpenChannelHandler<'_> {
                 self.move_funds().ask_for_splice()
             };
         }
-        let seed = self.settings.seed;
+        let address = self.settings.seed.coin_key().public();
         let wanted = match &self.funds.opening {
             Some(Opening { coins, balance, .. }) => Some((
                 coins.iter().map(|&coin| OwnCoin { coin, channel: None }).collect(),
-                *balance,
+                (*balance, address),
             )),
-            None => {
-                self.money().reopening_coins().map(|coins| (coins.clone(), OwnCoin::sum(&coins)))
-            }
+            None => self.money().reopening_coins().map(|it| (it.clone(), self.deposit_of(&it))),
         };
-        if let Some((coins, balance)) = wanted.filter(|_| {
+        if let Some((coins, (balance, change_key))) = wanted.filter(|_| {
             self.funds.wish.is_none() && self.effects.is_due(self.context, not_before_ms)
         }) {
-            self.request((&coins, balance), seed.coin_key().public(), None, 0);
+            self.request((&coins, balance), change_key, None, 0);
         }
+    }
+
+    /// How much of `coins` the pass lets in, and where the rest goes: to the first one's key, as any
+    /// change does.
+    fn deposit_of(&self, coins: &[OwnCoin]) -> (Amount, VerifyKey) {
+        let change = self.money().change_from(coins);
+        let first = coins.first().filter(|_| change > 0).map(|it| self.money().key_of(it));
+        let key = first.unwrap_or_else(|| self.settings.seed.coin_key());
+        (OwnCoin::sum(coins).saturating_sub(change), key.public())
+    }
+
+    /// Call it while the wallet still has the funding's coins. A first opening leaves its change alone.
+    fn change_of(&self, next: &Next) -> Option<OwnCoin> {
+        (next.withdrawn == 0 && self.funds.opening.is_none()).then_some(())?;
+        let own = |it: &OutPoint| self.funds.coins.iter().find(|own| own.coin.outpoint == *it);
+        next.inputs().iter().filter_map(own).find_map(|spent| {
+            let script = coin_script(&self.money().key_of(spent).public())?;
+            let (vout, output) =
+                (0..).zip(&next.tx.output).find(|it| it.1.script_pubkey == script)?;
+            let outpoint = OutPoint { txid: next.tx.compute_txid(), vout };
+            Some(OwnCoin { coin: Coin { outpoint, amount: output.value.to_sat() }, ..*spent })
+        })
     }
 
     /// One in a greeting is the phone's to decline. On a slow link, claiming what fits first would
@@ -149,7 +170,8 @@ impl OpenChannelHandler<'_> {
         let are_free = home.channel.terms().kind.has_bell()
             && !application.was_refused()
             && !matches!(self.funds.wish, Some(Wish::Withdraw { .. }))
-            && coins.iter().all(had_holds);
+            && coins.iter().all(had_holds)
+            && self.money().change_from(&coins) == 0;
         coins.truncate(MAX_RETURNED_COINS);
         are_free.then_some(coins)
     }
@@ -162,11 +184,11 @@ impl OpenChannelHandler<'_> {
         let (had, returned) = (home.channel.state().balances.guest, self.returned_coins(home));
         let is_return = returned.is_some();
         let coins = returned.unwrap_or_else(|| self.coins_to_splice());
-        let free =
-            (had + OwnCoin::sum(&coins)).saturating_sub(self.money().held_back() + SPLICE_FEE);
+        let (deposit, change_key) = self.deposit_of(&coins);
+        let free = (had + deposit).saturating_sub(self.money().held_back() + SPLICE_FEE);
         let (withdrawn, change_key) = match self.funds.wish {
             Some(Wish::Withdraw { amount, to }) if amount <= free => (amount, to),
-            _ => (0, self.settings.seed.coin_key().public()),
+            _ => (0, change_key),
         };
         // Coins that are unchecked, or that do not fit this splice, go into the next.
         let has_more = !coins.is_empty() || self.money().unspent_coins().is_none();
@@ -180,12 +202,7 @@ impl OpenChannelHandler<'_> {
         }
         let fee = if is_return || (coins.is_empty() && withdrawn == 0) { 0 } else { SPLICE_FEE };
         self.link.talk().application.end_invitation();
-        self.request(
-            (&coins, had + OwnCoin::sum(&coins) - withdrawn - fee),
-            change_key,
-            Some(fee),
-            withdrawn,
-        );
+        self.request((&coins, had + deposit - withdrawn - fee), change_key, Some(fee), withdrawn);
     }
 
     fn request(
@@ -355,7 +372,9 @@ impl OpenChannelHandler<'_> {
             return;
         }
         if spend.txid() == txid {
+            let change = self.change_of(next);
             self.funds.retain_coins(|own| !inputs.contains(&own.coin.outpoint));
+            change.into_iter().for_each(|it| self.scan_coins().keep_coin(it));
             self.unburied.note_funding(self.channels.confirm_next(spend.height), spend.height);
             if self.channels.home.is_none() {
                 self.channels.open_next();

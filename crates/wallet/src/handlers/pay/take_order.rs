@@ -12,7 +12,7 @@ use tallyfern_wire::payment::{Face, PaymentSecret};
 
 use crate::borrows::TakeOrderHandler;
 use crate::parts::payer::Terms;
-use crate::records::coins::{OwnCoin, Wish};
+use crate::records::coins::{OwnCoin, Wish, largest};
 use crate::records::life::lengthened;
 use crate::records::orders::{FundsError, MAX_COINS, Order, PayError};
 use crate::records::outgoing::{Expiry, Sealing};
@@ -40,7 +40,14 @@ impl TakeOrderHandler<'_> {
         let (needed, spendable) =
             (amount.saturating_add(SPLICE_FEE), self.money().balance().spendable);
         self.check_wish(&to)?;
-        if amount == 0 || needed > spendable + self.money().freed_by(needed) {
+        // Coins that the pass keeps out of the channel can still leave: by themselves, or through a splice.
+        let is_short = needed > spendable && self.money().has_coins_over_limit();
+        if is_short && self.spend_coins().pays_out_beside_channel(amount, to) {
+            return self.spend_coins().pay_out(Some(amount), to);
+        }
+        let spendable =
+            spendable + if is_short { OwnCoin::sum(&largest(&self.funds.coins)) } else { 0 };
+        if amount == 0 || needed > spendable {
             return Err(FundsError::Funds { needed, spendable });
         }
         self.funds.take_wish(Wish::Withdraw { amount, to });

@@ -4,7 +4,6 @@ use tallyfern_wire::chain::Coin;
 
 use super::{Page, Topic};
 use crate::parts::diary::transfers::{InFlight, MAX_SOURCES};
-use crate::records::coins::Wish;
 
 impl Page<'_> {
     pub(super) fn tell_sources(&mut self) {
@@ -13,11 +12,12 @@ impl Page<'_> {
         };
         let (parts, sources) = (&mut self.wallet.parts, &mut self.books.sources);
         let terms = parts.channels.channel().map(|it| it.terms());
-        let mut new =
-            Vec::from_iter(terms.map(|it| Coin { outpoint: it.funding, amount: it.capacity }));
-        if matches!(parts.funds.wish, Some(Wish::PayOut(_))) {
-            new.extend(parts.funds.plain_coins().iter().map(|own| own.coin));
-        }
+        let mut new = match parts.funds.is_paying_out() {
+            true => Vec::from_iter(parts.funds.plain_coins().iter().map(|own| own.coin)),
+            false => {
+                Vec::from_iter(terms.map(|it| Coin { outpoint: it.funding, amount: it.capacity }))
+            }
+        };
         new.retain(|it| !sources.contains(it));
         new.truncate(MAX_SOURCES - sources.len());
         if !new.is_empty() {

@@ -71,6 +71,7 @@ impl ClaimLettersHandler<'_> {
         let is_wanted = session.shown().token(&face.hash).is_some()
             || !session.presence().is_wary(self.context.now_ms);
         let mail = self.mail.get((session.phone(), face.hash)).filter(|it| it.letter.face == face);
+        let mail = mail.filter(|it| it.unjudged.is_none());
         is_wanted && mail.is_some_and(|it| it.claim.is_none() && it.upstream.is_some())
     }
 

@@ -2,6 +2,7 @@
 
 mod batches;
 mod blanks;
+mod judging;
 mod sales;
 
 use std::collections::BTreeSet;
@@ -105,6 +106,7 @@ impl ClaimLettersHandler<'_> {
 
     /// Sends each release whose payer's relay is up, while the payee has room for the payment.
     pub fn pass_releases_on(&mut self, connection: ConnectionId) {
+        self.judge_sales(connection);
         self.tend_sales(connection);
         let (now_ms, session) = (self.context.now_ms, &self.sessions[&connection]);
         if !session.letters().has_attempts() {

@@ -78,6 +78,8 @@ impl ClaimLettersHandler<'_> {
         let Some(room) = room.filter(|_| !sale.is_lacking()) else { return false };
         let first =
             self.mail.get((session.phone(), sale.notes()[0].hash)).filter(|it| it.claim.is_none());
+        // Its notes would be judged one by one.
+        let first = first.filter(|it| it.unjudged.is_none());
         let Some(origin) = first.map(|it| it.origin) else { return false };
         let on_trunk = Size::as_one(sale.notes().iter().map(|it| it.amount));
         let exceeds = |funds: Amount| {

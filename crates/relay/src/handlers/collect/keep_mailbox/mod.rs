@@ -143,7 +143,10 @@ impl KeepMailboxHandler<'_> {
             self.gauges.setbacks_mut().note_payment(payee, face, cause, self.chain.height());
             return None;
         }
-        let mail = Mail::new(payee, origin, letter, marks);
+        let mut mail = Mail::new(payee, origin, letter, marks);
+        if marks.is_note && self.limits().has_limits(payee) {
+            mail = mail.awaiting_judgement(marks.backed_at);
+        }
         self.mail.has_room_for(&mail).then_some(())?;
         self.mail.post(mail, &self.settings.seed);
         if origin != self.settings.id {

@@ -17,8 +17,8 @@ impl GreetPhoneHandler<'_> {
         hello: Hello,
     ) -> Result<(), Violation> {
         let signed = self.settings.signed_directory.clone();
-        let (serial, session) = (self.settings.directory.serial, &mut self.sessions[&connection]);
-        if let Some(signed) = signed.filter(|_| hello.directory < serial) {
+        let session = &mut self.sessions[&connection];
+        if let Some(signed) = signed.filter(|_| session.lacks_directory(self.settings)) {
             // A large network's directory takes a narrow link over 20 s, so payments go first,
             // if they can do without it.
             let is_open = session.tag().is_some_and(|tag| self.channels.open(&tag).is_some());

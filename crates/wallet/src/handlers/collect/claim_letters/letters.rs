@@ -50,6 +50,9 @@ impl ClaimLettersHandler<'_> {
         let life = MAX_EXPIRY_BLOCKS + self.directory.margins.cutoff_blocks();
         let restored_at =
             (self.recovery.generation > 0).then(|| self.recovery.generations_height());
+        // A pass has room for only so many sales, and those that are sure go first.
+        let restored_at =
+            restored_at.filter(|_| self.funds.allowance.is_none() || self.accepted.is_empty());
         let forgotten_until = restored_at.map_or(0, |it| it.saturating_add(life));
         let session = self.link.talk();
         session

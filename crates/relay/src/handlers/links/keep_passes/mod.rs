@@ -1,9 +1,11 @@
 //! Learning wallets' passes from the registrar, and telling their phones.
 
+mod saving;
+mod telling;
+
 use tallyfern_channel::{Violation, require};
 use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::pass::{Barrier, FromRegistrar, MAX_PASS_ENTRIES, PassEntry, ToRegistrar};
-use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::{ConnectionId, PhoneId, codec};
 
 use crate::borrows::KeepPassesHandler;
@@ -73,7 +75,9 @@ impl KeepPassesHandler<'_> {
         match self.sessions.connection_of(&phone) {
             // Its next hello or request makes this relay its home again.
             Some(connection) if is_away => self.end_session().hang_up(connection),
-            Some(connection) if self.sessions[&connection].is_greeted() => self.tell(phone),
+            Some(connection) if self.sessions[&connection].is_greeted() => {
+                self.tell_news(connection)
+            }
             _ => {}
         }
     }
@@ -86,18 +90,10 @@ impl KeepPassesHandler<'_> {
             .is_some_and(|it| it.0.is_complete(directory))
     }
 
-    fn tell(&mut self, phone: PhoneId) {
-        if let Some(allowance) = self.limits().allowance(phone)
-            && let Some(session) = self.sessions.touch_phone(&phone)
-        {
-            session.tell(&ToPhone::Pass(allowance));
-            self.members.passes_mut().on_told(&phone, self.chain.height());
-        }
-    }
-
     /// Ahead of the rest of its greeting.
     pub fn on_hello(&mut self, connection: ConnectionId) {
         let phone = self.sessions[&connection].phone();
+        self.tell(connection);
         let Some((record, _)) = self.members.passes().limiting(&phone, &self.settings.directory)
         else {
             return;
@@ -106,10 +102,6 @@ impl KeepPassesHandler<'_> {
         let is_stale = !record.entry.is_home || record.entry.elsewhere.balance > 0;
         if is_stale && self.channels.current(&phone).is_some() {
             self.registrar.claim(phone);
-        }
-        if let Some(allowance) = self.limits().allowance(phone) {
-            self.sessions[&connection].tell(&ToPhone::Pass(allowance));
-            self.members.passes_mut().on_told(&phone, self.chain.height());
         }
     }
 

@@ -1,0 +1,45 @@
+//! What a session has told its phone of its pass.
+
+use tallyfern_wire::phone::ToPhone;
+
+use super::Session;
+use crate::config::Settings;
+
+pub(super) struct ToldPass {
+    /// The serial of the latest directory that the phone has, or has been sent.
+    directory: u32,
+    /// It has yet to show that it knows of a lower limit.
+    is_unheard: bool,
+}
+
+impl ToldPass {
+    pub fn new(directory: u32) -> Self {
+        Self { directory, is_unheard: false }
+    }
+}
+
+impl Session {
+    /// A phone reads its limits from the directory, so a lower one counts only behind that.
+    pub fn tell_of_lower_limit(&mut self, settings: &Settings) {
+        self.pass.is_unheard = true;
+        if let Some(signed) =
+            settings.signed_directory.as_deref().filter(|_| self.lacks_directory(settings))
+        {
+            self.pass.directory = settings.directory.serial;
+            self.tell(&ToPhone::Directory(Box::new(signed.clone())));
+        }
+    }
+
+    /// Whether the phone has an earlier directory than these settings, and has been sent none.
+    pub fn lacks_directory(&self, settings: &Settings) -> bool {
+        self.pass.directory < settings.directory.serial
+    }
+
+    pub fn has_unheard_limit(&self) -> bool {
+        self.pass.is_unheard
+    }
+
+    pub fn on_limit_heard(&mut self) {
+        self.pass.is_unheard = false;
+    }
+}
