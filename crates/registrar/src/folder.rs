@@ -17,7 +17,7 @@ use tallyfern_wire::registrar::Registrar;
 use tempfile::NamedTempFile;
 
 use crate::book::FILE as BOOK;
-use crate::{Backup, Book};
+use crate::{Backup, Book, BookError, main_file};
 
 /// Written last, so a folder that has it is complete.
 const CONFIG: &str = "registrar.toml";
@@ -145,8 +145,16 @@ impl Folder {
     /// nobody believes until the operator has brought the book up to date and listed that key.
     pub fn recover(&self, backup: Backup) -> anyhow::Result<()> {
         let _lock = self.lock()?;
-        let book = Book::open_unchecked(&self.path, self.config.clone());
-        let mut book = book.with_context(|| self.books_name())?;
+        let open = || {
+            match (main_file::is_old(&self.path)?, backup) {
+                (true, Backup::HasEveryChange) => return Err(BookError::Old),
+                (true, Backup::MayLackChanges) => main_file::drop_log(&self.path)?,
+                (false, _) => {}
+            }
+            let book = Book::open_unchecked(&self.path, self.config.clone())?;
+            book.check_integrity().map(|()| book)
+        };
+        let mut book = open().with_context(|| self.books_name())?;
         if backup == Backup::MayLackChanges {
             self.replace_key()?;
         }
