@@ -81,6 +81,7 @@ impl From<Obstacle> for SyncOutcome {
             | Obstacle::Withdrawal
             | Obstacle::Unread
             | Obstacle::History
+            | Obstacle::DiaryFull
             | Obstacle::Close => Holdup::Towers,
             Obstacle::Uncollected(_) | Obstacle::Locked(_) => Holdup::Uncollected,
             Obstacle::Channel => Holdup::Channel,

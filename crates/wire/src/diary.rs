@@ -127,6 +127,35 @@ pub enum DiaryRequest {
     Read { diary: DiaryName, proof: DiarySignature, wanted: Wanted, most_bytes: u32 },
 }
 
+/// What a diary can still count on at a tower, which says so with each page that it stores.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Room {
+    Bytes(u64),
+    /// More than all the payments that a wallet can have open would take.
+    #[default]
+    Ample,
+}
+
+impl Room {
+    const AMPLE_BYTES: u64 = 16 << 20;
+
+    pub fn of(bytes: u64) -> Self {
+        if bytes < Self::AMPLE_BYTES { Self::Bytes(bytes) } else { Self::Ample }
+    }
+
+    /// As an attestation has it. Towers before 0.10.0 always gave 0.
+    pub fn to_count(self) -> u64 {
+        match self {
+            Self::Bytes(bytes) => bytes + 1,
+            Self::Ample => 0,
+        }
+    }
+
+    pub fn from_count(count: u64) -> Self {
+        count.checked_sub(1).map_or(Self::Ample, Self::of)
+    }
+}
+
 /// What the diary's key signs, so that nobody else can have this tower show its pages.
 pub fn reading_digest(tower: &DhPublic) -> [u8; 32] {
     digest("diary reading", &[&tower.0])

@@ -74,7 +74,7 @@ pub enum Finding {
 pub struct Attestation {
     pub height: Height,
     pub finding: Finding,
-    /// How many of the channel's penalty records the tower has. 0 for a page.
+    /// How many of the channel's penalty records the tower has. For a page, its [`crate::diary::Room`].
     pub penalties: u64,
     mac: Mac,
 }

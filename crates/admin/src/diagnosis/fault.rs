@@ -236,7 +236,7 @@ impl Fault {
                 "No node shows a cause now. Look at the waits, the relays' funds and settings, and their logs. This is listed until those users are served.",
             ),
             Self::QuotaFilling => (
-                "A full tower refuses records, which stops payments.",
+                "A full tower refuses records or pages, which stops payments.",
                 "Give that group's towers larger disks, or add a group.",
             ),
             Self::NoSlack => (

@@ -327,7 +327,6 @@ fn of_group(group: &GroupView, overview: &Overview, found: &mut Diagnosis) {
     let is_filling = |it: &TowerStatus| {
         it.record_bytes > it.quota_bytes / 5 * 4
             || it.fullest_relay_bytes > it.relay_quota_bytes / 5 * 4
-            || it.diary_quota_percent > 80
     };
     let lacks_chain = is_chain_down(overview) && towers().any(|tower| !tower.is_fresh);
     let or_chain = |fault| if lacks_chain { Fault::WithoutChain } else { fault };
@@ -344,6 +343,11 @@ fn of_group(group: &GroupView, overview: &Overview, found: &mut Diagnosis) {
             towers().any(is_filling),
             Fault::QuotaFilling,
             "has a tower that has used over 80% of a quota",
+        ),
+        (
+            towers().any(|it| it.diary_quota_percent > 80),
+            Fault::QuotaFilling,
+            "has a tower that has used over 80% of a quota for wallets' diaries",
         ),
     ];
     for (_, fault, problem) in checks.into_iter().filter(|it| it.0) {

@@ -23,14 +23,15 @@ const HONEST: [usize; 2] = [0, 2];
 const STRANGERS: [usize; 2] = [4, 6];
 const REQUEST: RequestId = RequestId { session: 0, number: 0 };
 
-/// As a relay does that wants its phones to find the towers full.
+/// As a relay does that wants its phones to find no room for their records. With no room for their
+/// pages either, they would begin no payment.
 pub fn withhold_grants(world: &mut World) {
     for tower in 0..world.env.shape.towers {
         let store = world.tower_store(tower);
-        let grants = store.range(b"Y".to_vec()..b"[".to_vec()).map(|it| (it.unwrap().0, None));
+        let grants = store.range(b"Y".to_vec()..b"Z".to_vec()).map(|it| (it.unwrap().0, None));
         store.write(&grants.collect()).unwrap();
         world.rewrite((RELAY, Party::Tower(tower)), |all| {
-            all.retain(|it| !matches!(it, ToTower::Grant(_)))
+            all.retain(|it| !matches!(it, ToTower::Grant(grant) if grant.diary.is_none()))
         });
     }
 }

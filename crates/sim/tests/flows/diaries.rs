@@ -2,6 +2,7 @@
 
 mod doubts;
 mod large_states;
+mod room;
 mod short_pages;
 
 use std::cell::{Cell, RefCell};

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wire::diary::{DiaryName, DiaryPage, Excerpt, PageId, PageSet, Wanted};
+use tallyfern_wire::diary::{DiaryName, DiaryPage, Excerpt, PageId, PageSet, Room, Wanted};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{RelayId, codec};
@@ -101,6 +101,16 @@ impl<S: Store> Archive<S> {
         let ([of_relay, all], [relays_quota, disks_quota]) =
             (self.used_bytes((relay, Cargo::Pages)), self.quotas_for(Cargo::Pages));
         of_relay + moving_bytes < relays_quota / 2 && all < disks_quota / 2
+    }
+
+    /// What a diary can count on under this relay. Others draw on the shared room too, so half of that counts.
+    pub fn diary_room(&self, key: &DiaryName, relay: RelayId) -> Result<Room> {
+        let shared_bytes = self.shared_bytes_left((relay, Cargo::Pages)) / 2;
+        if Room::of(shared_bytes) == Room::Ample {
+            return Ok(Room::Ample);
+        }
+        let size_bytes = self.diary(key)?.map_or(0, |it| it.bytes);
+        Ok(Room::of(shared_bytes + self.left_in_diarys_grant((key, relay), size_bytes)?))
     }
 
     /// How full the fullest quota for pages is.

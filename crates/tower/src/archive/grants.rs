@@ -11,8 +11,19 @@ use super::{Archive, DiskState, keys};
 use crate::store::{Result, Store};
 
 pub(super) const GRANT_BYTES: u64 = 64 << 10;
+/// A payment's pages are larger than its records. With this, both grants last for as many payments.
+const DIARY_GRANT_BYTES: u64 = 4 * GRANT_BYTES;
 /// This part of a relay's grants is kept for phones that have had one, as each splice needs another.
 const RENEWALS_PART: u64 = 4;
+
+impl Cargo {
+    pub(super) fn grant_bytes(self) -> u64 {
+        match self {
+            Self::Records => GRANT_BYTES,
+            Self::Pages => DIARY_GRANT_BYTES,
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(super) enum Holder {
@@ -41,6 +52,14 @@ struct Holding {
     size_bytes: u64,
 }
 
+impl Holding {
+    /// What is still drawn once its holder has this size. The holder has freed the difference, or has
+    /// grown by it while there was shared room again.
+    fn drawn_at(&self, size_bytes: u64) -> u64 {
+        self.drawn_bytes.saturating_sub(self.size_bytes.abs_diff(size_bytes))
+    }
+}
+
 impl<S: Store> Archive<S> {
     fn holding(&self, key: &[u8]) -> Result<Option<Holding>> {
         Ok(self.staged.get(key)?.map(|row| codec::decode(&row)).transpose()?)
@@ -48,6 +67,15 @@ impl<S: Store> Archive<S> {
 
     pub(super) fn has_grant_for_diary(&self, diary: &DiaryName, relay: RelayId) -> Result<bool> {
         Ok(self.holding(&keys::diary_grant(diary, relay))?.is_some())
+    }
+
+    pub(super) fn left_in_diarys_grant(
+        &self,
+        (diary, relay): (&DiaryName, RelayId),
+        size_bytes: u64,
+    ) -> Result<u64> {
+        let holding = self.holding(&keys::diary_grant(diary, relay))?;
+        Ok(holding.map_or(0, |it| DIARY_GRANT_BYTES.saturating_sub(it.drawn_at(size_bytes))))
     }
 
     pub fn grant_sum(&self, relay: RelayId) -> Result<GrantSum> {
@@ -100,11 +128,9 @@ impl<S: Store> Archive<S> {
         };
         let is_own = |it: &Holding| it.stamp_key.is_none() || it.stamp_key == stamp_key;
         let Some(old) = self.holding(&key)?.filter(is_own) else { return Ok(false) };
-        // The holder has freed these bytes since, or has grown by them while there was shared room again.
-        let freed = old.size_bytes.abs_diff(resize.old_bytes);
-        let drawn_bytes = (old.drawn_bytes.saturating_sub(freed) + resize.new_bytes)
-            .saturating_sub(resize.old_bytes);
-        if drawn_bytes > GRANT_BYTES {
+        let drawn_bytes =
+            (old.drawn_at(resize.old_bytes) + resize.new_bytes).saturating_sub(resize.old_bytes);
+        if drawn_bytes > resize.account.1.grant_bytes() {
             return Ok(false);
         }
         let new = Holding { stamp_key, drawn_bytes, size_bytes: resize.new_bytes, ..old };

@@ -148,7 +148,7 @@ impl<S: Store> Archive<S> {
             && self.totals.bytes + resize.growth() <= self.quotas.disk_bytes;
         match (room, name.writer) {
             (Room::Any, _) => Ok(true),
-            (_, Writer::Mate(..)) => Ok(fits_quotas && self.can_hold(new.bytes)),
+            (_, Writer::Mate(..)) => Ok(fits_quotas && self.can_hold(resize)),
             (Room::Upload(reach), Writer::Stamp(key)) => {
                 self.take_room(resize, (fits_quotas, reach), Some(Holder::Shelf(name.tag, key)))
             }
@@ -159,8 +159,10 @@ impl<S: Store> Archive<S> {
         }
     }
 
-    fn can_hold(&self, bytes: u64) -> bool {
-        self.disk == DiskState::Sound && bytes <= self.quotas.ticket_bytes
+    /// A channel is renewed, but a diary only grows with its wallet's use, so it has no bound of its own.
+    fn can_hold(&self, Resize { account: (_, cargo), new_bytes, .. }: Resize) -> bool {
+        self.disk == DiskState::Sound
+            && (cargo == Cargo::Pages || new_bytes <= self.quotas.ticket_bytes)
     }
 
     /// `holder` is given only for what has come from its phone.
@@ -170,7 +172,7 @@ impl<S: Store> Archive<S> {
         (fits_quotas, reach): (bool, Reach),
         holder: Option<Holder>,
     ) -> Result<bool> {
-        if !self.can_hold(resize.new_bytes) {
+        if !self.can_hold(resize) {
             Ok(false)
         } else if fits_quotas && reach >= Reach::Quotas {
             self.edit_allotment(resize.account, |it| it.full_at_bytes = None);
@@ -187,12 +189,13 @@ impl<S: Store> Archive<S> {
     pub(super) fn take_room_as_mates_have(&mut self, resize: Resize, disk_bytes: u64) -> bool {
         let ([of_relay, all], cargo) = (self.used_bytes(resize.account), resize.account.1);
         let [relays_quota, disks_quota] = self.quotas_for(cargo);
-        let beyond = self.even_share(cargo) / RESERVE_PART + self.most_grants() * GRANT_BYTES;
+        let beyond =
+            self.even_share(cargo) / RESERVE_PART + self.most_grants() * cargo.grant_bytes();
         let fits_disk = disk_bytes == 0
             || all + disk_bytes <= disks_quota.saturating_add(disks_quota / RESERVE_PART);
         let fits = of_relay + resize.growth() <= relays_quota.saturating_add(beyond)
             && fits_disk
-            && self.can_hold(resize.new_bytes);
+            && self.can_hold(resize);
         if fits {
             // It may be junk, so it takes nothing from this tower's reserve.
             self.edit_allotment(resize.account, |it| {
@@ -200,6 +203,17 @@ impl<S: Store> Archive<S> {
             });
         }
         fits
+    }
+
+    /// What an upload of any size that its channel has earned can still take, outside its grant.
+    pub(super) fn shared_bytes_left(&self, account: (RelayId, Cargo)) -> u64 {
+        let (used, allotment) = (self.used_bytes(account), self.allotment(account));
+        let quotas = std::iter::zip(used, self.quotas_for(account.1));
+        let in_quotas = quotas.map(|(used, quota)| quota.saturating_sub(used)).min().unwrap_or(0);
+        let outside_grants = used[0].saturating_sub(allotment.drawn_bytes);
+        let taken = allotment.full_at_bytes.map_or(0, |it| outside_grants.saturating_sub(it));
+        let in_reserve = (self.even_share(account.1) / RESERVE_PART / 2).saturating_sub(taken);
+        in_quotas.saturating_add(in_reserve)
     }
 
     fn take_from_reserve(&mut self, resize: Resize) -> bool {

@@ -9,7 +9,7 @@ use tallyfern_net::ConnectionId;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::crypto::{DhKey, DhPublic};
 use tallyfern_wire::diary::{
-    DiaryName, DiaryRequest, Excerpt, MAX_HELD_RUNS, MAX_READ_BYTES, PageUpload, pair_key,
+    DiaryName, DiaryRequest, Excerpt, MAX_HELD_RUNS, MAX_READ_BYTES, PageUpload, Room, pair_key,
     reading_digest,
 };
 use tallyfern_wire::directory::Directory;
@@ -36,6 +36,7 @@ struct Reply {
     request: RequestId,
     pair_key: PairKey,
     subject: Subject,
+    room: Room,
 }
 
 impl DiaryDesk {
@@ -60,11 +61,14 @@ impl DiaryDesk {
             DiaryRequest::Write { request, ticket, is_earned, ref upload } => {
                 // A relay passes on any key that its phone names.
                 let Some(pair_key) = self.pair_key(&upload.diary) else { return Ok(true) };
-                let reply = Reply { connection, request, pair_key, subject: upload.page.subject() };
-                let is_marked = upload.is_marked_for(&pair_key, &reply.subject);
+                let subject = upload.page.subject();
+                let is_marked = upload.is_marked_for(&pair_key, &subject);
                 let origin = if is_marked { Origin::Writer } else { Origin::Unknown };
                 let is_earned = is_earned && relay == Some(ticket.relay);
-                match self.file(archive, (&ticket, is_earned), upload, origin)? {
+                let filed = self.file(archive, (&ticket, is_earned), upload, origin)?;
+                let room = archive.diary_room(&upload.diary, ticket.relay)?;
+                let reply = Reply { connection, request, pair_key, subject, room };
+                match filed {
                     Filed::Full => self.answer(archive, &reply, Finding::Full),
                     Filed::Refused => self.answer(archive, &reply, Finding::Denied),
                     // A repeat waits too, as its first copy may not be durable yet.
@@ -123,8 +127,9 @@ impl DiaryDesk {
     }
 
     fn answer<S: Store>(&mut self, archive: &Archive<S>, reply: &Reply, finding: Finding) {
-        let Reply { connection, request, pair_key, subject } = *reply;
-        let attestation = pair_key.attest(&subject, archive.totals.cursor.height, finding, 0);
+        let Reply { connection, request, pair_key, subject, room } = *reply;
+        let height = archive.totals.cursor.height;
+        let attestation = pair_key.attest(&subject, height, finding, room.to_count());
         self.answers.push((connection, FromTower { request, attestation, share: None }));
     }
 

@@ -145,9 +145,9 @@ fn a_channel_has_a_grant_for_one_diary_which_takes_only_pages_from_its_phone() {
     let mut rig = rig(NO_ROOM);
     [0, 1].into_iter().for_each(|wallet| grant_diary(&mut rig, Tag([1; 16]), wallet));
     assert_eq!([write(&mut rig, (1, 0), 0, true), write(&mut rig, (0, 0), 0, false)], [Full; 2]);
-    assert_eq!((0..).find(|&it| write(&mut rig, (0, it), 0, true) == Full), Some(58));
+    assert_eq!((0..).find(|&it| write(&mut rig, (0, it), 0, true) == Full), Some(233));
     grant_diary(&mut rig, Tag([2; 16]), 0);
-    assert_eq!(write(&mut rig, (0, 58), 0, true), Full, "a further channel adds nothing");
+    assert_eq!(write(&mut rig, (0, 233), 0, true), Full, "a further channel adds nothing");
 }
 
 #[test]

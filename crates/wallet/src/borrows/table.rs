@@ -241,8 +241,8 @@ handler! {
     claim_letters: ClaimLettersHandler;
     changes channels, incoming, link, numbers, towers;
     lends backup_fetch, closed_claims, diary_calls, directory_lookup;
-    reads accepted, directory, funds, link_history, outgoing, recovery, relays, silences, till,
-        unburied, visits, wake_token;
+    reads accepted, diary, directory, funds, link_history, outgoing, recovery, relays, silences,
+        till, unburied, visits, wake_token;
     calls claims, conversation, flush_link, heights, sales;
 }
 
@@ -367,8 +367,8 @@ handler! {
     claim_after_close: ClaimAfterCloseHandler;
     changes chain, channels, link, towers, unopened;
     lends backup_fetch, closed_claims, diary_calls, directory_lookup, incoming, numbers, waits;
-    reads accepted, directory, funds, link_history, outgoing, recovery, relays, silences, till,
-        unburied, visits, wake_token;
+    reads accepted, diary, directory, funds, link_history, outgoing, recovery, relays, silences,
+        till, unburied, visits, wake_token;
     calls claim_letters, claims, conversation, guard_claim;
 }
 
@@ -397,8 +397,8 @@ handler! {
     changes chain, link;
     lends backup_fetch, channels, closed_claims, diary_calls, directory_lookup, incoming, numbers,
         towers, unopened, waits;
-    reads accepted, directory, funds, link_history, outgoing, recovery, relays, silences, till,
-        unburied, visits, wake_token;
+    reads accepted, diary, directory, funds, link_history, outgoing, recovery, relays, silences,
+        till, unburied, visits, wake_token;
     calls claim_after_close, conversation, end_claim;
 }
 

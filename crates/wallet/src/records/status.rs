@@ -87,6 +87,11 @@ pub enum Obstacle {
          forfeits the channel if this phone was put back from an old image"
     )]
     Close,
+    #[error(
+        "the watchtowers have no more room for this wallet's diary, so it begins no payment until \
+         their operator adds some. If a withdrawal waits too, leave: that needs no room"
+    )]
+    DiaryFull,
 }
 
 /// Why watchtowers that answer do not guard a channel.

@@ -37,7 +37,11 @@ impl Wallet {
         // Only a sync stays for all of a long past.
         let has_done_its_part =
             self.parts.diary.writer.has_stored_news() && self.parts.diary_calls.pace.is_spent();
-        (self.parts.backups().has_pages_to_store() && !has_done_its_part) || self.expects_pages()
+        let asks_for_room =
+            self.parts.backups().is_diary_full() && self.parts.diary_calls.courier.awaits_notice();
+        (self.parts.backups().has_pages_to_store() && !has_done_its_part)
+            || asks_for_room
+            || self.expects_pages()
     }
 
     /// A tower that has failed once in this coverage is not waited for.

@@ -178,7 +178,13 @@ impl Wallet {
 
     pub fn obstacle(&self) -> Option<Obstacle> {
         let close = self.parts.closes().is_any_waiting().then_some(Obstacle::Close);
-        close.or(self.session_obstacle()).or(self.lasting_obstacle())
+        (self.full_diary().or(close)).or(self.session_obstacle()).or(self.lasting_obstacle())
+    }
+
+    fn full_diary(&self) -> Option<Obstacle> {
+        let has_channel = self.parts.channels.home.is_some() || self.parts.funds.stays;
+        let is_held_up = has_channel || !self.parts.diary.writer.is_written();
+        (is_held_up && self.parts.backups().is_diary_full()).then_some(Obstacle::DiaryFull)
     }
 
     /// What leaves a sync unfinished, though it has done all that it can.
@@ -186,6 +192,7 @@ impl Wallet {
         let shut_in = Some(self.parts.unopened.shut_in()).filter(|&count| count > 0);
         let silent = self.silent_relay().or_else(|| self.hoped_for_relays().next());
         (silent.map(Obstacle::Unanswered).or(shut_in.map(Obstacle::Locked)))
+            .or(self.full_diary())
             .or(self.parts.backups().withdrawal_awaits_page().then_some(Obstacle::Withdrawal))
             .or(self.parts.backups().owes_history().then_some(Obstacle::History))
             .filter(|_| self.parts.ownership.read_only().is_none())

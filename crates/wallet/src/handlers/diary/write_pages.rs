@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tallyfern_wire::backup::Bookmark;
-use tallyfern_wire::diary::{DiaryPage, DiaryRequest};
+use tallyfern_wire::diary::{DiaryPage, DiaryRequest, Room};
 use tallyfern_wire::envelope::Attestation;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::tower::{FromTower, RequestId, ToTower};
@@ -95,7 +95,8 @@ impl WritePagesHandler<'_> {
             return;
         }
         self.diary_calls.courier.follow_work(!writer.is_written());
-        if writer.is_written() {
+        self.ask_for_room(session);
+        if self.diary.writer.is_written() {
             return self.send_notices(session);
         }
         if self.closes().holds_pages_back() {
@@ -130,7 +131,10 @@ impl WritePagesHandler<'_> {
     /// Promise 3: a slow link cannot carry the full entries of many deliveries in time.
     fn seal_short_page(&mut self) {
         let writer = &self.diary.writer;
-        if !writer.wants_short_page() || self.link.slow_round_trip_ms().is_none() {
+        if !writer.wants_short_page()
+            || self.link.slow_round_trip_ms().is_none()
+            || self.backups().saves_room()
+        {
             return;
         }
         let heard = self.outgoing.heard_deliveries().filter(|it| writer.can_name(it.0));
@@ -149,7 +153,8 @@ impl WritePagesHandler<'_> {
             || self.diary_calls.courier.has_failed()
             || session.is_none()
             || self.channels.home.is_none();
-        if self.diary.writer.is_cut_due(is_slow) && (is_slow || !self.awaits_rest_of_cut()) {
+        let is_cut_due = self.diary.writer.is_cut_due(is_slow) && !self.backups().saves_room();
+        if is_cut_due && (is_slow || !self.awaits_rest_of_cut()) {
             self.diary_calls.courier.on_cut();
             let most_bytes = if is_slow { SLOW_PAGE_BYTES } else { usize::MAX };
             let keys = self.diary_calls.keys(&self.settings.seed);
@@ -192,6 +197,21 @@ impl WritePagesHandler<'_> {
         let order = self.diary_groups();
         let order = self.diary.writer.groups_in_turn(order);
         self.send_page(page, (route.group(&order), route), session, Some(ahead));
+    }
+
+    /// A wallet that has no room writes no pages, so only a repeat can tell it of more.
+    fn ask_for_room(&mut self, session: Option<LinkId>) {
+        let writer = &self.diary.writer;
+        let is_due = session.is_some() && writer.free_places() == 0;
+        let Some(page) = writer.room().probe().filter(|_| is_due) else { return };
+        if self.effects.is_due(self.context, self.diary_calls.courier.probe_ms()) {
+            let (page, order) = (page.clone(), self.diary_groups());
+            self.diary_calls.courier.on_probe(self.context.now_ms());
+            self.effects.is_due(self.context, self.diary_calls.courier.probe_ms());
+            for group in self.diary.writer.groups_in_turn(order).into_iter().take(2) {
+                self.send_page(page.clone(), (group, Route::default()), session, None);
+            }
+        }
     }
 
     fn send_notices(&mut self, session: Option<LinkId>) {
@@ -276,9 +296,11 @@ impl WritePagesHandler<'_> {
                 .pair(tower)
                 .is_some_and(|key| key.verifies(&subject, answer));
         let courier = &mut self.diary_calls.courier;
-        let count = || courier.count(number, (tower.id, answer.finding), (&directory, now_ms));
+        let answer = (tower.id, answer.finding, Room::from_count(answer.penalties));
+        let count = || courier.count(number, answer, (&directory, now_ms));
         match is_genuine.then(count).flatten() {
-            Some(Result::Stored(page, group)) => {
+            Some(Result::Stored(page, group, room)) => {
+                self.diary.note_room(page, group, room);
                 let home = self.diary_groups()[0];
                 let runs = self.diary.on_stored(page, group, home);
                 if !runs.is_empty() {
@@ -301,6 +323,7 @@ impl WritePagesHandler<'_> {
                 links.for_each(|link| self.effects.output(Output::Close { link }));
                 self.diary_calls.overtaking.note_taken_page();
             }
+            Some(Result::Full) => self.diary.note_no_room(),
             None => {}
         }
     }

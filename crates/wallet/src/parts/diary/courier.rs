@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallyfern_wire::diary::{DiaryPage, PageId};
+use tallyfern_wire::diary::{DiaryPage, PageId, Room};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, Subject};
 use tallyfern_wire::{GroupId, TowerId};
@@ -13,6 +13,8 @@ use crate::timing::{GAP_MS, PAGE_BACKOFF};
 
 /// After so many failures in a row a sync waits no longer, and the courier pauses between tries.
 const QUICK_FAILURES: u32 = 4;
+
+const PROBE_PAUSE_MS: u64 = 20_000;
 
 /// For one spell of coverage.
 #[derive(Default)]
@@ -33,6 +35,8 @@ pub(crate) struct Courier {
     errands: BTreeMap<u32, Errand>,
     /// The groups that have had their notice in this coverage.
     noticed: BTreeSet<GroupId>,
+    /// When towers are next asked whether they have room again.
+    probe_ms: u64,
     /// Each with whether its first frame has come.
     links: BTreeMap<LinkId, (TowerId, bool)>,
 }
@@ -44,15 +48,18 @@ pub(crate) struct Errand {
     pub route: Route,
     /// The session that carries it, unless it goes directly.
     pub through: Option<LinkId>,
-    /// It only tells a group which pages may go, so nothing waits for it.
+    /// It only tells a group which pages may go, or asks for its room, so nothing waits for it.
     pub is_notice: bool,
     /// `None` once it has been given up. A late quorum still counts.
     pub until_ms: Option<u64>,
-    pub findings: BTreeMap<TowerId, Finding>,
+    pub findings: BTreeMap<TowerId, (Finding, Room)>,
 }
 
 pub(crate) enum Result {
-    Stored(PageId, GroupId),
+    /// With the most room that a tower of the quorum has named, so that no single one can stop the wallet.
+    Stored(PageId, GroupId, Room),
+    /// So many towers have no room for a new page that no quorum is left.
+    Full,
     /// Another copy of the wallet has written a page with this id.
     Taken,
 }
@@ -124,6 +131,20 @@ impl Courier {
         !self.noticed.contains(&group)
     }
 
+    pub fn probe_ms(&self) -> u64 {
+        self.probe_ms
+    }
+
+    /// Earlier probes have had their time.
+    pub fn on_probe(&mut self, now_ms: u64) {
+        self.errands.retain(|_, it| !it.is_notice || it.until_ms.is_some());
+        self.probe_ms = now_ms + PROBE_PAUSE_MS;
+    }
+
+    pub fn awaits_notice(&self) -> bool {
+        self.errands.values().any(|it| it.is_notice && it.until_ms.is_some())
+    }
+
     pub fn add(&mut self, errand: Errand, now_ms: u64) -> u32 {
         if errand.through.is_none() {
             self.paced_until_ms = self.paced_until_ms.max(now_ms) + GAP_MS;
@@ -168,28 +189,31 @@ impl Courier {
     pub fn count(
         &mut self,
         number: u32,
-        (tower, finding): (TowerId, Finding),
+        (tower, finding, room): (TowerId, Finding, Room),
         (directory, now_ms): (&Directory, u64),
     ) -> Option<Result> {
         let errand = self.errands.get_mut(&number)?;
-        errand.findings.entry(tower).or_insert(finding);
-        let count = |of| errand.findings.values().filter(|&&it| it == of).count();
+        errand.findings.entry(tower).or_insert((finding, room));
+        let count = |of| errand.findings.values().filter(|it| it.0 == of).count();
         let (size, quorum) =
             (directory.group(errand.group).count(), directory.quorum(errand.group));
         if count(Finding::Good) >= quorum {
+            let rooms = errand.findings.values().filter(|it| it.0 == Finding::Good);
+            let room = rooms.map(|it| it.1).max().unwrap_or_default();
             let Errand { page, group, is_notice, route, .. } = self.errands.remove(&number)?;
             if !is_notice {
                 self.errands.retain(|_, it| it.page != page);
                 (self.route, self.failures, self.not_before_ms) = (route.restarted(), 0, 0);
             }
-            return Some(Result::Stored(page, group));
+            return Some(Result::Stored(page, group, room));
         }
         // A relay can have a page denied, by giving it a bad ticket.
         let is_taken = errand.through.is_none() && count(Finding::Denied) > size - quorum;
+        let is_full = !errand.is_notice && count(Finding::Full) > size - quorum;
         if errand.findings.len() - count(Finding::Good) > size - quorum {
             self.give_up(number, now_ms);
         }
-        is_taken.then_some(Result::Taken)
+        is_taken.then_some(Result::Taken).or(is_full.then_some(Result::Full))
     }
 
     pub fn link_to(&self, tower: TowerId) -> Option<LinkId> {
@@ -217,7 +241,7 @@ impl Courier {
         let is_asked = |it: &Errand| it.through.is_none() && it.group == tower.group;
         let asked = self.errands.iter().filter(|(_, it)| is_asked(it)).map(|(&number, _)| number);
         for number in Vec::from_iter(asked) {
-            self.count(number, (tower.id, Finding::Behind), (directory, now_ms));
+            self.count(number, (tower.id, Finding::Behind, Room::Ample), (directory, now_ms));
         }
     }
 

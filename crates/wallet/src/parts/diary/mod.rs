@@ -20,6 +20,7 @@ mod proof;
 pub(crate) mod reader;
 pub(crate) mod reading;
 pub(crate) mod retelling;
+mod room;
 pub(crate) mod states;
 pub(crate) mod suspects;
 pub(crate) mod transfers;
@@ -27,7 +28,7 @@ pub(crate) mod writer;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::Nonce;
-use tallyfern_wire::diary::{DiaryPage, PageId};
+use tallyfern_wire::diary::{DiaryPage, PageId, Room};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::sale::Moment;
 use tallyfern_wire::{GroupId, Height, PaymentHash, RelayId, Tag, TowerId, upgrade};
@@ -321,6 +322,17 @@ impl StoredDiary {
         let writer = &mut self.edit().writer;
         writer.on_stored(page, group, home);
         writer.end_short_page(page)
+    }
+
+    /// Call it before [`Self::on_stored`].
+    pub fn note_room(&mut self, page: PageId, group: GroupId, room: Room) {
+        self.edit().writer.note_room(page, group, room);
+    }
+
+    pub fn note_no_room(&mut self) {
+        if self.writer.room().room() != Room::Bytes(0) {
+            self.edit().writer.note_no_room();
+        }
     }
 
     pub fn begin_volume(&mut self, volume: u64) {

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::{Nonce, sha256};
-use tallyfern_wire::diary::{DiaryPage, PageId};
+use tallyfern_wire::diary::{DiaryPage, PageId, Room};
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{GroupId, Height, PaymentHash, codec, upgrade};
 
@@ -14,6 +14,7 @@ use crate::parts::diary::entry::{Begun, ChannelName, ChannelStage, Entry, Progre
 use crate::parts::diary::keys::{DiaryKeys, MAX_ENTRY_BYTES};
 use crate::parts::diary::pieces::Piece;
 use crate::parts::diary::retelling::Retelling;
+use crate::parts::diary::room::RoomLeft;
 use crate::records::ids::IdSet;
 use crate::records::revision::Revision;
 
@@ -92,6 +93,11 @@ pub(crate) struct Writer {
     /// The unstored page that has only deliveries in brief, and those.
     #[serde(with = "upgrade::added_since_0_8")]
     short_page: Option<(PageId, Vec<DeliveredRun>)>,
+    #[serde(with = "upgrade::added_since_0_9")]
+    room: RoomLeft,
+    /// A group that has stored the repeat of a page, and is to get the next page too.
+    #[serde(with = "upgrade::added_since_0_9")]
+    next_group: Option<GroupId>,
     /// All that towers lack is retold. After a restart that is not known.
     #[serde(skip)]
     has_only_past: bool,
@@ -382,12 +388,15 @@ impl Writer {
         BTreeSet::from_iter(self.unstored.iter().flat_map(|(_, channels)| channels)).len()
     }
 
+    pub fn has_unwritten_channel(&self) -> bool {
+        self.unwritten.range(CHANNELS).next().is_some()
+    }
+
     /// On a slow link a cut follows the last one, unless a funding waits for it.
     pub fn is_cut_due(&self, is_slow: bool) -> bool {
-        let has_channel = self.unwritten.range(CHANNELS).next().is_some();
         match self.haste {
             Haste::None => false,
-            Haste::Now if has_channel => self.channels_on_pages() < WINDOW,
+            Haste::Now if self.has_unwritten_channel() => self.channels_on_pages() < WINDOW,
             Haste::Now if !is_slow => self.unstored.len() < WINDOW,
             Haste::Soon | Haste::Now => self.unstored.is_empty(),
         }
@@ -486,9 +495,34 @@ impl Writer {
             && (page.id >= self.next || self.unstored().any(|it| it.id == page.id && it != page))
     }
 
+    pub fn room(&self) -> &RoomLeft {
+        &self.room
+    }
+
+    /// How many more payments the wallet may begin.
+    pub fn free_places(&self) -> usize {
+        self.room.places(self.began.len() + self.unwritten.len(), self.unstored())
+    }
+
+    /// A quorum of `group` has the page. If that is a probe, the diary goes where it has more room.
+    pub fn note_room(&mut self, id: PageId, group: GroupId, room: Room) {
+        if let Some((page, _)) = self.unstored.iter().find(|(page, _)| page.id == id) {
+            self.room.on_stored(page, room);
+        } else if room > self.room.room() && self.free_places() == 0 {
+            self.room.note(room);
+            self.next_group = Some(group);
+        }
+    }
+
+    /// Towers have refused a page. The answer to the next try tells of their room again.
+    pub fn note_no_room(&mut self) {
+        self.room.note(Room::Bytes(0));
+    }
+
     /// The group that stored the latest page.
     fn last_group(&self) -> Option<GroupId> {
-        self.groups.iter().max_by_key(|(_, last)| **last).map(|(group, _)| *group)
+        let latest = self.groups.iter().max_by_key(|(_, last)| **last).map(|(group, _)| *group);
+        self.next_group.or(latest)
     }
 
     /// It stays with the group that it has spilled to, so that its pages lie in few runs.
@@ -512,6 +546,7 @@ impl Writer {
                 self.notice = Some((page, self.groups.keys().copied().chain([home]).collect()));
             }
             self.note_group(group, id);
+            self.next_group = None;
             let unstored = self.first_unstored();
             self.unstored_payments.retain(|&(end, _)| end > unstored);
             self.has_trail &= !self.has_stored_payments(u64::MAX);

@@ -74,12 +74,19 @@ pub(crate) struct Inbox {
     has_more: bool,
     /// It shows those in the places of notes that the phone keeps waiting.
     makes_way: bool,
+    /// The diary has no room for another payment.
+    is_shut: bool,
 }
 
 impl Inbox {
     /// Whether no letter is left that could be collected.
     pub fn is_empty(&self) -> bool {
         self.letters.len() == self.incomplete.len()
+            || (self.is_shut && self.letters.len() == self.unreleased.len())
+    }
+
+    pub fn shut(&mut self, is_shut: bool) {
+        self.is_shut = is_shut;
     }
 
     pub fn face(&self, hash: &PaymentHash) -> Option<Face> {
@@ -224,6 +231,13 @@ impl Inbox {
 
     pub fn has_unreleased(&self) -> bool {
         self.unreleased.iter().any(|hash| !self.waiting.contains(hash))
+    }
+
+    /// Those that must wait if only so many letters may be released and unclaimed at once.
+    pub fn unreleased_beyond(&self, places: usize) -> impl Iterator<Item = PaymentHash> {
+        let released = self.letters.len() - self.unreleased.len();
+        let due = self.unreleased.iter().filter(|hash| !self.waiting.contains(hash));
+        due.skip(places.saturating_sub(released)).copied()
     }
 
     /// Each letter is released once. A sale's notes follow each other, in the place of its last.

@@ -105,6 +105,11 @@ impl UpdateChannelHandler<'_> {
         match (home.claims, self.heights().height()) {
             (Claims::Refused, _) if settles => Answer::Ignore,
             (Claims::Untouched, _) if settles => Answer::AfterReveal,
+            _ if changes.claims.iter().map(|it| it.hashes.len()).sum::<usize>()
+                > self.diary.writer.free_places() =>
+            {
+                Answer::Refuse
+            }
             _ if is_blank && is_fair() => self.judge_blank_draft(home, &draft.step),
             _ if changes.claims.is_empty() || is_fair() => Answer::Sign,
             (_, None) => Answer::AfterHeight,

@@ -36,6 +36,8 @@ impl ClaimLettersHandler<'_> {
     }
 
     pub fn release_letters(&mut self) {
+        let is_full = self.diary.writer.free_places() == 0;
+        self.link.session_mut().into_iter().for_each(|it| it.inbox.shut(is_full));
         self.sort_letters();
         self.name_sales();
         self.release_due_letters();
@@ -68,9 +70,12 @@ impl ClaimLettersHandler<'_> {
         else {
             return;
         };
-        let claimed =
+        let mut kept =
             BTreeSet::from_iter(locked_claims(home).iter().flat_map(|it| &it.hashes).copied());
-        for release in self.link.talk().inbox.release_all_but(&claimed) {
+        // Goods have been given for what is accepted, so that is collected whatever room is left.
+        let unplaced = self.link.talk().inbox.unreleased_beyond(self.diary.writer.free_places());
+        kept.extend(unplaced.filter(|hash| self.accepted.get(hash).is_none()));
+        for release in self.link.talk().inbox.release_all_but(&kept) {
             self.link.say(&release);
         }
     }

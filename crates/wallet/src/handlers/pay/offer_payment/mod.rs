@@ -43,7 +43,10 @@ impl OfferPaymentHandler<'_> {
         let Some(reckoning) = self.heights().reckoned_height() else { return };
         let (most, before) = (self.link.most_offers(home), session.offers.standing().len());
         let mut batch = Vec::new();
-        for hash in self.payments().offerable(home, session.offers.standing()) {
+        let offerable = self.payments().offerable(home, session.offers.standing());
+        for hash in
+            offerable.into_iter().take(self.diary.writer.free_places().saturating_sub(before))
+        {
             let height = self.payments().start_of_life(&hash, reckoning);
             let Some(height) = height.filter(|_| !self.awaits_tip(&hash, reckoning)) else { break };
             if self.awaits_directory(&hash) {
