@@ -5,7 +5,7 @@ use tallyfern_wallet::{Direction, OutgoingStage};
 use crate::error::WalletError;
 use crate::wallet::Wallet;
 
-/// From the Unix epoch, by the phone's clock.
+/// From the Unix epoch, by the wallet's calendar, whatever the phone's clock shows.
 #[derive(uniffi::Record)]
 pub struct Deadlines {
     /// A payment that is still held is then refunded.

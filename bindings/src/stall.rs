@@ -32,8 +32,8 @@ pub struct AcceptedPayment {
     clock_unchecked_ms: Option<u64>,
 }
 
-impl From<&tallyfern_wallet::Accepted> for AcceptedPayment {
-    fn from(it: &tallyfern_wallet::Accepted) -> Self {
+impl AcceptedPayment {
+    fn of(wallet: &tallyfern_wallet::Wallet, it: &tallyfern_wallet::Accepted) -> Self {
         let (hash, reference) = (it.face.hash.to_string(), it.face.hash.reference().to_string());
         let (amount, memo) = (it.face.amount, it.memo.clone());
         Self {
@@ -41,7 +41,7 @@ impl From<&tallyfern_wallet::Accepted> for AcceptedPayment {
             reference,
             amount,
             memo,
-            collect_by_ms: it.collect_by_ms,
+            collect_by_ms: wallet.collect_by(it).unix_ms(),
             is_confirmed: it.is_confirmed,
             clock_unchecked_ms: it.presumed_ms(),
         }
@@ -76,11 +76,15 @@ impl Wallet {
         collect_within_seconds: Option<u64>,
     ) -> Result<AcceptedPayment, WalletError> {
         let least = collect_within_seconds.map(Span::from_seconds);
-        Ok((&self.change(|phone| phone.accept(&code, least))?).into())
+        self.change(|phone| {
+            let accepted = phone.accept(&code, least)?;
+            Ok(AcceptedPayment::of(phone.wallet(), &accepted))
+        })
     }
 
     /// Those that have yet to arrive, the most urgent first.
     fn accepted(&self) -> Result<Vec<AcceptedPayment>, WalletError> {
-        Ok(self.reader()?.wallet()?.accepted_sales().iter().map(Into::into).collect())
+        let wallet = self.reader()?.wallet()?;
+        Ok(wallet.accepted_sales().iter().map(|it| AcceptedPayment::of(&wallet, it)).collect())
     }
 }

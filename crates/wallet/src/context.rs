@@ -1,6 +1,6 @@
 //! What every step may read: the time, and whether the phone has coverage.
 
-use crate::records::calendar::ToldDate;
+use crate::records::calendar::{Calendar, Date, ToldDate};
 use crate::records::clocks::{Boot, Clocks};
 
 #[derive(Default)]
@@ -8,8 +8,8 @@ pub(crate) struct Context {
     now_ms: u64,
     /// The driver's last reading, and `now_ms` at that time.
     boot: Option<(Boot, u64)>,
-    /// By how much the history's date is ahead of `now_ms`.
-    date_offset_ms: i64,
+    /// The driver stores it. Without one, the date is the wall clock's.
+    calendar: Calendar,
     /// The relay's, until the driver has weighed it.
     told_date: Option<ToldDate>,
     online_since_ms: Option<u64>,
@@ -30,13 +30,20 @@ impl Context {
         self.boot = Some((boot, now_ms));
     }
 
-    /// The Unix time for the history's lines, which no rule may rest on.
-    pub fn date_ms(&self) -> u64 {
-        self.now_ms.saturating_add_signed(self.date_offset_ms)
+    pub fn date(&self) -> Date {
+        self.calendar.date(self.clocks())
     }
 
-    pub fn set_date(&mut self, date_ms: u64) {
-        self.date_offset_ms = date_ms.cast_signed() - self.now_ms.cast_signed();
+    pub fn date_ms(&self) -> u64 {
+        self.date().unix_ms()
+    }
+
+    pub fn calendar(&self) -> Calendar {
+        self.calendar
+    }
+
+    pub fn set_calendar(&mut self, calendar: Calendar) {
+        self.calendar = calendar;
     }
 
     pub fn hear_date(&mut self, unix_seconds: u64) {

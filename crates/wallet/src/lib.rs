@@ -108,6 +108,7 @@ pub use parts::link::waking::{WakeToken, WakeTokenTooLong};
 pub use parts::profile::Profile;
 pub use records::accepted::{AcceptError, Accepted};
 pub use records::balance::Balance;
+pub use records::calendar::Date;
 pub use records::clocks::Boot;
 pub use records::custody::ReadOnly;
 pub use records::custody::{HandoverError, Heir};

@@ -8,7 +8,7 @@ use clap::Args;
 use serde::Serialize;
 use tallyfern_serve::{Office, Seat, batches};
 use tallyfern_wallet::phone::{Cancellation, Error, Phone, Qr, Statement, Store};
-use tallyfern_wallet::{AcceptError, Accepted, Event, Span};
+use tallyfern_wallet::{AcceptError, Accepted, Event, Span, Wallet};
 use tallyfern_wire::currency::{Currency, shown};
 use tallyfern_wire::purse::{SealedTender, TenderError};
 use tallyfern_wire::{Amount, PaymentHash};
@@ -254,7 +254,7 @@ impl Accept {
         // The sale's own event tells nothing of the clock.
         let is_other = |it: &Event| !matches!(it, Event::Accepted { .. } | Event::Funded { .. });
         phone.take_events().filter(is_other).for_each(|event| printer.event(event));
-        printer.line(&line_of(&accepted));
+        printer.line(&line_of(phone.wallet(), &accepted));
         Ok(())
     }
 }
@@ -265,13 +265,13 @@ pub fn list_accepted(store: &Store, printer: &Printer) -> anyhow::Result<()> {
     if all.is_empty() && !printer.is_json() {
         printer.text("No accepted payment waits.");
     }
-    all.iter().for_each(|it| printer.line(&line_of(it)));
+    all.iter().for_each(|it| printer.line(&line_of(&wallet, it)));
     Ok(())
 }
 
-fn line_of(sale: &Accepted) -> Line {
+fn line_of(wallet: &Wallet, sale: &Accepted) -> Line {
     let (hash, amount, memo) = (sale.face.hash, sale.face.amount, sale.memo.clone());
-    let (by_ms, presumed_ms) = (sale.collect_by_ms, sale.presumed_ms());
+    let (by_ms, presumed_ms) = (wallet.collect_by(sale).unix_ms(), sale.presumed_ms());
     match sale.is_confirmed {
         true => Line::Stall(StallLine::accepted(hash, amount, memo, by_ms, presumed_ms)),
         false => Line::Purse(PurseLine::funded(hash, amount, memo, by_ms, presumed_ms)),

@@ -126,14 +126,14 @@ struct Accepted {
     clock_unchecked: Option<Time>,
 }
 
-impl From<&tallyfern_wallet::Accepted> for Accepted {
-    fn from(it: &tallyfern_wallet::Accepted) -> Self {
+impl Accepted {
+    fn of(wallet: &tallyfern_wallet::Wallet, it: &tallyfern_wallet::Accepted) -> Self {
         Self {
             hash: it.face.hash.to_string(),
             reference: it.face.hash.reference().to_string(),
             amount: Units(it.face.amount),
             memo: it.memo.clone(),
-            collect_by: Time::from_unix_ms(it.collect_by_ms),
+            collect_by: Time::from_unix_ms(wallet.collect_by(it).unix_ms()),
             confirmed: it.is_confirmed,
             clock_unchecked: it.presumed_ms().map(Time::from_unix_ms),
         }
@@ -154,8 +154,11 @@ async fn accept(
 ) -> Result<(StatusCode, Json<Accepted>), Refusal> {
     token.needs_any(&[Receive])?;
     let least = payments::span(collect_within)?;
-    let accepted = alone(&desk, &shared, move |_, phone| Ok(phone.accept(&code, least)?)).await?;
-    Ok(made(true, Accepted::from(&accepted)))
+    let accepted = alone(&desk, &shared, move |_, phone| {
+        let accepted = phone.accept(&code, least)?;
+        Ok(Accepted::of(phone.wallet(), &accepted))
+    });
+    Ok(made(true, accepted.await?))
 }
 
 /// By the caller's key: a digest of the call's body, and its answer.
@@ -193,7 +196,8 @@ async fn accept_once(
                 Err(Refusal::new(Code::KeyTaken, "this key was used before, with another body"))
             }
             None => {
-                let answer = Accepted::from(&phone.accept(&code, least)?);
+                let accepted = phone.accept(&code, least)?;
+                let answer = Accepted::of(phone.wallet(), &accepted);
                 office.put(&key, &Acceptance(body, answer.clone())).map(|()| made(true, answer))
             }
         }
@@ -218,7 +222,8 @@ async fn list_accepted(
 ) -> Result<Json<AllAccepted>, Refusal> {
     token.needs_any(&[Read, Receive])?;
     let list = desk.with_phone(|_, phone| {
-        Ok(phone.wallet().accepted_sales().iter().map(Into::into).collect())
+        let wallet = phone.wallet();
+        Ok(wallet.accepted_sales().iter().map(|it| Accepted::of(wallet, it)).collect())
     });
     Ok(Json(AllAccepted { accepted: list.await? }))
 }

@@ -13,14 +13,14 @@ impl Phone {
         }
         let (now, told) = (parts.context.clocks(), parts.context.told_date());
         let height = parts.heights().height().map(|it| it.low).or(parts.chain.covered_tip());
-        let date_ms = self.store.check_date(now, |calendar| {
+        let calendar = self.store.check_date(now, |calendar| {
             told.into_iter()
                 .for_each(|it| calendar.hear(it, now, height, parts.directory.block_ms));
         })?;
         if height.is_some() {
             parts.context.forget_told_date();
         }
-        parts.context.set_date(date_ms);
-        Ok(date_ms)
+        parts.context.set_calendar(calendar);
+        Ok(parts.context.date_ms())
     }
 }

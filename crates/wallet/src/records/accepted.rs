@@ -10,6 +10,7 @@ use tallyfern_wire::purse::TenderError;
 use tallyfern_wire::sale::{Bill, Slip};
 use tallyfern_wire::{Amount, RelayId, upgrade};
 
+use crate::records::calendar::Date;
 use crate::records::custody::ReadOnly;
 use crate::records::life::Span;
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
@@ -25,14 +26,14 @@ pub struct Accepted {
     pub face: Face,
     pub memo: String,
     pub slip: Slip,
-    /// From the Unix epoch: by the phone's clock, or as presumed if that is unchecked.
-    pub accepted_ms: u64,
-    /// The cutoff, by the same clock.
-    pub collect_by_ms: u64,
+    /// As presumed, if the clock is unchecked.
+    pub accepted_at: Date,
+    /// The cutoff's date as it was first told. [`crate::Wallet::collect_by`] gives the one to show.
+    pub(crate) first_deadline: Date,
     /// False for an open note, which a cheat can spend twice.
     pub is_confirmed: bool,
     /// The wallet could not measure the time since its last sync, as after a reboot. If it is in fact
-    /// later than `accepted_ms`, so much less time is left, and its user must judge that.
+    /// later than `accepted_at`, so much less time is left, and its user must judge that.
     #[serde(with = "upgrade::added_since_0_8")]
     pub is_clock_unchecked: bool,
 }
@@ -115,7 +116,7 @@ impl Accepted {
             let name = it.slip.details().part_of.unwrap_or(own);
             // Anybody can call a payment a part of another's sale, but not have it accepted with that.
             let at =
-                *places.entry((name.0, it.accepted_ms, it.is_confirmed)).or_insert(sales.len());
+                *places.entry((name.0, it.accepted_at, it.is_confirmed)).or_insert(sales.len());
             match sales.get_mut(at) {
                 Some(Self { face, .. }) => {
                     face.amount += it.face.amount;
@@ -129,7 +130,7 @@ impl Accepted {
 
     /// The time that its user should confirm, if the clock is unchecked.
     pub fn presumed_ms(&self) -> Option<u64> {
-        self.is_clock_unchecked.then_some(self.accepted_ms)
+        self.is_clock_unchecked.then_some(self.accepted_at.unix_ms())
     }
 
     pub fn is_for(&self, bill: &Bill) -> bool {

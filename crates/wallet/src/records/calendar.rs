@@ -1,10 +1,11 @@
-//! The date for the history's lines: the relay's last word that was believed, and the time since.
+//! The wallet's date: the relay's last word that was believed, and the time since.
 //!
 //! Neither the relay nor the phone's clock is trusted. Where they differ, the chain decides, counted
 //! from the last time that they agreed. It may have stood still since, but it never runs fast.
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::Height;
+use tallyfern_wire::sale::Moment;
 
 use crate::records::clocks::{CLOCK_SLACK_MS, Clocks, Elapsed};
 
@@ -15,8 +16,38 @@ const LATEST_TRUE_MS: u64 = 7_258_118_400_000;
 /// By so much the blocks between two heights may overstate the time.
 const CHAIN_SLACK_MS: u64 = 3_600_000;
 /// A newer word is worth a write if the stored one is this far out, or the agreement this old.
-const DRIFT_MS: u64 = 60_000;
+pub(crate) const DRIFT_MS: u64 = 60_000;
 const AGREEMENT_KEPT_MS: u64 = 86_400_000;
+
+/// A time that is fit to store, to show or to give to another device. Only the wallet's calendar
+/// makes one, so a reading of the wall clock cannot stand in for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Date(u64);
+
+impl Date {
+    pub fn unix_ms(self) -> u64 {
+        self.0
+    }
+
+    pub fn moment(self) -> Moment {
+        Moment::of_ms(self.0)
+    }
+
+    #[must_use]
+    pub fn later_by(self, ms: u64) -> Self {
+        Self(self.0.saturating_add(ms))
+    }
+
+    #[must_use]
+    pub fn earlier_by(self, ms: u64) -> Self {
+        Self(self.0.saturating_sub(ms))
+    }
+
+    /// Zero if `earlier` is not.
+    pub fn ms_since(self, earlier: Self) -> u64 {
+        self.0.saturating_sub(earlier.0)
+    }
+}
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct ToldDate {
@@ -64,6 +95,25 @@ impl ToldDate {
 }
 
 impl Calendar {
+    pub fn date(self, now: Clocks) -> Date {
+        Date(self.date_ms(now))
+    }
+
+    /// The date of any reading, if the boot clock has measured all the time between it and the word.
+    pub fn measured_date_of(self, then: Clocks) -> Option<Date> {
+        let ToldDate { unix_ms, heard } = self.told?;
+        match (then.since(heard), heard.since(then)) {
+            (Some(Elapsed::Measured(ms)), _) => Some(Date(unix_ms).later_by(ms)),
+            (_, Some(Elapsed::Measured(ms))) => Some(Date(unix_ms).earlier_by(ms)),
+            _ => None,
+        }
+    }
+
+    /// Whether the device has restarted, or had its clock set forward, since a date was told.
+    pub fn is_in_doubt(self, now: Clocks) -> bool {
+        self.told.is_some() && self.measured_date_ms(now).is_none()
+    }
+
     pub fn date_ms(self, now: Clocks) -> u64 {
         self.told.map_or(now.unix_ms(), |it| it.date_ms(now))
     }

@@ -11,6 +11,7 @@ use tallyfern_wire::features::Features;
 use tallyfern_wire::{Amount, Height, RelayId};
 
 use crate::records::balance::Balance;
+use crate::records::calendar::Date;
 use crate::records::coins::OwnCoin;
 use crate::records::custody::ReadOnly;
 use crate::records::home::{Home, Line};
@@ -75,14 +76,18 @@ impl Wallet {
         self.parts.funds.coins()
     }
 
-    /// When that block is due by the phone's clock, counted from the last height that it has heard.
+    /// When that block is due by the wallet's calendar, counted from the last height that it has heard.
     /// It is an estimate for the user, and no rule may rest on it.
     pub fn time_of_block(&self, height: Height) -> Option<u64> {
-        let last = self.parts.last_height.as_ref()?;
-        let blocks = u64::from(height.abs_diff(last.height));
-        let away_ms = blocks.saturating_mul(self.parts.directory.block_ms);
-        let step = if height < last.height { u64::saturating_sub } else { u64::saturating_add };
-        Some(step(last.at_ms, away_ms))
+        self.date_of_block(height).map(Date::unix_ms)
+    }
+
+    pub(super) fn date_of_block(&self, height: Height) -> Option<Date> {
+        let parts = &self.parts;
+        let heard = parts.last_height.map(|it| it.redated(parts.context.calendar()));
+        // A ticket can show that the chain is further on than the clocks say.
+        let known = heard.into_iter().chain(parts.accepted.reckoned());
+        known.map(|it| it.date_of(height, parts.directory.block_ms)).min()
     }
 
     /// The round trip to the relay, as the last session found it. It outlasts a restart.

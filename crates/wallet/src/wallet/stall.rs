@@ -6,6 +6,7 @@ use tallyfern_wire::payment::ticket::PaymentTicket;
 use tallyfern_wire::sale::OrderName;
 
 use crate::records::accepted::{AcceptError, Accepted, USUAL_LEAST_BLOCKS};
+use crate::records::calendar::Date;
 use crate::records::clocks::Boot;
 use crate::records::custody::ReadOnly;
 use crate::records::handling::Wishes;
@@ -74,6 +75,12 @@ impl Wallet {
         let asked = self.profile().blocks_to_collect?.min(self.directory().longest_collect());
         let blocks = USUAL_LEAST_BLOCKS + asked.checked_sub(DEFAULT_EXPIRY_BLOCKS)?;
         Some(Span::of_blocks(blocks, self.directory().block_ms))
+    }
+
+    /// The wallet must reach its relay before then. No setting of the device's clock changes it.
+    pub fn collect_by(&self, accepted: &Accepted) -> Date {
+        let cutoff = self.directory().margins.cutoff(accepted.face.expiry);
+        self.date_of_block(cutoff).unwrap_or(accepted.first_deadline)
     }
 
     /// Those that have yet to arrive, the most urgent first.

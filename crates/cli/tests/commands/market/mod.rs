@@ -18,6 +18,7 @@ mod sleepers;
 mod statements;
 mod tickets;
 mod tokens;
+mod wrong_clocks;
 
 use self::rig::Market;
 

@@ -52,20 +52,22 @@ fn a_flat_battery_does_not_end_her_day() {
     let [first, second, third] = [DAY; 3].map(|it| buy(&mut world, it));
     let short = buy(&mut world, Expiry::After(120));
     let before = world.accept(TRADER, &first, None).unwrap();
+    let deadline = world.wallet(TRADER).collect_by(&before);
     world.reboot_phone(TRADER, Some(0));
     pass_blocks(&mut world, 130);
     assert!(is_too_late(accept(&mut world, &short)), "the uptime counts");
 
     let after = world.accept(TRADER, &second, None).unwrap();
     let block_ms = world.env.directory.block_ms;
-    let passed_ms = after.presumed_ms().unwrap() - before.accepted_ms;
+    let passed_ms = after.presumed_ms().unwrap() - before.accepted_at.unix_ms();
     assert!((passed_ms / block_ms).abs_diff(130) <= 1, "{passed_ms} ms");
-    assert!(after.collect_by_ms.abs_diff(before.collect_by_ms) < 60_000);
+    let deadline_after = world.wallet(TRADER).collect_by(&after);
+    assert!(deadline_after.unix_ms().abs_diff(deadline.unix_ms()) < 60_000);
     let repeat = accept(&mut world, &first);
     assert!(matches!(repeat, Err(AcceptError::AcceptedBefore { ago }) if ago.seconds() > 200));
 
     // She sets the clock, and the battery goes flat again.
-    world.reboot_phone(TRADER, Some(after.accepted_ms));
+    world.reboot_phone(TRADER, Some(after.accepted_at.unix_ms()));
     assert!(sell(&mut world, &third).unwrap().is_some());
     world.wake(TRADER);
     assert!(world.run_until(120_000, |it| shown!(it, TRADER, Received) == 3));
@@ -79,7 +81,7 @@ fn a_new_ticket_shows_for_how_long_her_phone_was_off() {
     pass_blocks(&mut world, 11_000);
     let new = buy(&mut world, DAY);
     world.reboot_phone(TRADER, Some(0));
-    let passed_ms = sell(&mut world, &new).unwrap().unwrap() - before.accepted_ms;
+    let passed_ms = sell(&mut world, &new).unwrap().unwrap() - before.accepted_at.unix_ms();
     assert!((passed_ms / world.env.directory.block_ms).abs_diff(11_000) < 30, "{passed_ms} ms");
     assert!(is_too_late(accept(&mut world, &old)));
 }

@@ -116,8 +116,8 @@ impl AcceptProofHandler<'_> {
 
     fn check_is_new(&self, hash: &PaymentHash) -> Result<(), AcceptError> {
         if let Some(known) = self.accepted.get(hash) {
-            let now_ms = self.reckon(0).map_or(self.context.now_ms(), Estimate::shown_ms);
-            let ago_ms = now_ms.saturating_sub(known.accepted_ms);
+            let now = self.reckon(0).map_or(self.context.date(), Estimate::date);
+            let ago_ms = now.ms_since(known.accepted_at);
             return Err(AcceptError::AcceptedBefore { ago: Span::from_seconds(ago_ms / 1000) });
         }
         let is_claimed = self.incoming.get(hash).is_some()
@@ -133,19 +133,18 @@ impl AcceptProofHandler<'_> {
         least: Option<Span>,
     ) -> Result<Accepted, AcceptError> {
         let span = |blocks| Span::of_blocks(blocks, self.directory.block_ms);
-        let left = span(self.directory.margins.cutoff(face.expiry).saturating_sub(now.height()));
+        let cutoff = self.directory.margins.cutoff(face.expiry);
+        let left = span(cutoff.saturating_sub(now.height()));
         let least = least.unwrap_or(span(USUAL_LEAST_BLOCKS)).max(Span::from_seconds(1));
         if left < least {
             return Err(AcceptError::TooLate { left, least });
         }
-        let accepted_ms = now.shown_ms();
-        let collect_by_ms = accepted_ms + 1000 * left.seconds();
         Ok(Accepted {
             face,
             memo,
             slip,
-            accepted_ms,
-            collect_by_ms,
+            accepted_at: now.date(),
+            first_deadline: now.date_of(cutoff, self.directory.block_ms),
             is_confirmed: true,
             is_clock_unchecked: !now.is_measured(),
         })
@@ -198,7 +197,7 @@ impl AcceptProofHandler<'_> {
         let is_missed =
             |it: &Face| height > last_chance(*it) && self.incoming.get(&it.hash).is_none();
         for face in Vec::from_iter(self.accepted.iter().map(|it| it.face).filter(is_missed)) {
-            let now = LastHeight::new(height, self.context.clocks());
+            let now = LastHeight::new(height, self.context.clocks(), self.context.date());
             self.effects.emit_all(self.accepted.miss(face.hash, now));
         }
         if self.heights().height().is_some() {

@@ -114,7 +114,8 @@ impl AcceptedPayments {
 
     #[must_use]
     pub fn add(&mut self, accepted: Accepted, now: LastHeight) -> Event {
-        let Accepted { face: Face { hash, amount, .. }, collect_by_ms, .. } = accepted;
+        let Accepted { face: Face { hash, amount, .. }, .. } = accepted;
+        let collect_by_ms = accepted.first_deadline.unix_ms();
         let (memo, record) = (accepted.memo.clone(), self.edit());
         record.reckoned = Some(now);
         record.payments.insert(hash, accepted);

@@ -4,15 +4,18 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::{Height, PaymentHash, upgrade};
 
 use crate::parts::stored::Stored;
+use crate::records::calendar::{Calendar, Date};
 use crate::records::clocks::{Boot, Clocks};
 
-/// The last height that the phone heard, and when by the phone's clocks.
+/// The last height that the phone heard, and when by the phone's clocks and its calendar.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct LastHeight {
     pub height: Height,
-    pub at_ms: u64,
+    at_ms: u64,
     #[serde(with = "upgrade::added_since_0_8")]
     boot: Option<Boot>,
+    #[serde(with = "upgrade::added_since_0_9")]
+    date: Option<Date>,
 }
 
 /// The payments in the last hello, until its session begins.
@@ -20,8 +23,26 @@ pub(crate) struct LastHeight {
 pub(crate) struct OfferedEarly(Vec<PaymentHash>);
 
 impl LastHeight {
-    pub fn new(height: Height, at: Clocks) -> Self {
-        Self { height, at_ms: at.unix_ms(), boot: at.boot() }
+    pub fn new(height: Height, at: Clocks, date: Date) -> Self {
+        Self { height, at_ms: at.unix_ms(), boot: at.boot(), date: Some(date) }
+    }
+
+    /// As it was stored. The wall clock's reading stands in for an earlier release's.
+    pub fn stored_date(self) -> Date {
+        self.date.unwrap_or(Calendar::default().date(self.at()))
+    }
+
+    /// With the date that a relay has told since, if it is of the same boot.
+    #[must_use]
+    pub fn redated(self, calendar: Calendar) -> Self {
+        Self { date: calendar.measured_date_of(self.at()).or(self.date), ..self }
+    }
+
+    /// When that block is due, or was.
+    pub fn date_of(self, height: Height, block_ms: u64) -> Date {
+        let away_ms = u64::from(height.abs_diff(self.height)).saturating_mul(block_ms);
+        let step = if height < self.height { Date::earlier_by } else { Date::later_by };
+        step(self.stored_date(), away_ms)
     }
 
     pub fn at(self) -> Clocks {
@@ -40,8 +61,8 @@ impl LastHeight {
 pub(crate) type StoredLastHeight = Stored<Option<LastHeight>>;
 
 impl StoredLastHeight {
-    pub fn note(&mut self, height: Height, at: Clocks) {
-        *self.edit() = Some(LastHeight::new(height, at));
+    pub fn note(&mut self, last: LastHeight) {
+        *self.edit() = Some(last);
     }
 }
 

@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::upgrade::{self, Format, Layout};
 
 use super::{Store, at};
-use crate::Turn;
 use crate::phone::{Error, Problem, clock};
 use crate::records::calendar::Calendar;
 use crate::records::clocks::{CLOCK_SLACK_MS, Clocks};
+use crate::{Turn, Wallet};
 
 const PART: &str = "setbacks";
 const SETBACKS: Format = Format::new(&[(1, Layout::Of080), (2, Layout::Current)]);
@@ -134,6 +134,14 @@ impl Store {
         Ok(self.read_part(PART, |it| SETBACKS.decode(it))?.unwrap_or_default())
     }
 
+    /// A damaged row must not keep the user from the wallet's balance or words.
+    pub(super) fn tell_time(&self, wallet: &mut Wallet) {
+        let (now, context) = (clock::read(), &mut wallet.parts.context);
+        context.set_time(now.unix_ms());
+        now.boot().into_iter().for_each(|boot| context.set_boot(now.unix_ms(), boot));
+        context.set_calendar(self.setbacks().unwrap_or_default().calendar);
+    }
+
     /// The Unix time that a new line would get, whatever this device's clock shows.
     pub fn date_ms(&self) -> Result<u64, Error> {
         at(&self.path, || Ok(self.setbacks()?.calendar.date_ms(clock::read())))
@@ -144,17 +152,17 @@ impl Store {
         at(&self.path, || Ok(self.setbacks()?.unchecked_since_ms))
     }
 
-    /// Lets `hear` change the calendar, sets back what that shows to be in the future, and gives the date.
+    /// Lets `hear` change the calendar, and sets back what that shows to be in the future.
     pub(in crate::phone) fn check_date(
         &self,
         now: Clocks,
         hear: impl FnOnce(&mut Calendar),
-    ) -> Result<u64, Error> {
+    ) -> Result<Calendar, Error> {
         self.change_setbacks(|setbacks| {
             hear(&mut setbacks.calendar);
             setbacks.set_future_lines_back(&self.connection, now)?;
             setbacks.note_unchecked_clock(&self.connection, now)?;
-            Ok(setbacks.calendar.date_ms(now))
+            Ok(setbacks.calendar)
         })
     }
 

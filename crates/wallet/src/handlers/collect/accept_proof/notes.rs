@@ -41,7 +41,8 @@ impl AcceptProofHandler<'_> {
             _ = self.accepted.add(note.clone(), now);
         }
         let largest = notes.pop().expect("a tender has notes");
-        let Accepted { face: Face { hash, expiry, .. }, collect_by_ms, .. } = largest;
+        let Accepted { face: Face { hash, expiry, .. }, .. } = largest;
+        let collect_by_ms = largest.first_deadline.unix_ms();
         let memo = largest.memo.clone();
         self.till.take(Taking {
             assignment,

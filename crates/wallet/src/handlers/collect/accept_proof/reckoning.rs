@@ -5,6 +5,7 @@ use tallyfern_wire::Height;
 use super::USUAL_LEAST_BLOCKS;
 use crate::borrows::AcceptProofHandler;
 use crate::parts::payer::early::LastHeight;
+use crate::records::calendar::Date;
 use crate::records::clocks::Clocks;
 
 #[derive(Clone, Copy)]
@@ -13,6 +14,9 @@ pub(super) struct Estimate {
     now: Clocks,
     /// What the wall clock would show if it had run on since the last sync.
     presumed_ms: u64,
+    /// Likewise for the calendar.
+    date: Date,
+    heard: LastHeight,
     is_measured: bool,
 }
 
@@ -25,13 +29,18 @@ impl Estimate {
         self.is_measured
     }
 
-    pub fn shown_ms(self) -> u64 {
-        if self.is_measured { self.now.unix_ms() } else { self.presumed_ms }
+    pub fn date(self) -> Date {
+        self.date
+    }
+
+    /// As `Wallet::date_of_block` has it once this is kept.
+    pub fn date_of(self, height: Height, block_ms: u64) -> Date {
+        self.heard.date_of(height, block_ms).min(self.to_keep().date_of(height, block_ms))
     }
 
     /// It has the presumed time, or setting a clock that was reset would count as decades.
     pub fn to_keep(self) -> LastHeight {
-        LastHeight::new(self.height, self.now.dated(self.presumed_ms))
+        LastHeight::new(self.height, self.now.dated(self.presumed_ms), self.date)
     }
 }
 
@@ -46,11 +55,13 @@ impl AcceptProofHandler<'_> {
             Some(Estimate {
                 height: last.height.saturating_add(blocks),
                 now,
-                presumed_ms: last.at_ms.saturating_add(elapsed.ms()),
+                presumed_ms: last.at().unix_ms().saturating_add(elapsed.ms()),
+                date: last.stored_date().later_by(elapsed.ms()),
+                heard: last,
                 is_measured: elapsed.is_measured(),
             })
         };
-        let since_sync = count_from((**self.last_height)?)?;
+        let since_sync = count_from((**self.last_height)?.redated(self.context.calendar()))?;
         let since_sale = self.accepted.reckoned().map_or(Some(since_sync), count_from)?;
         let by_clock = since_sync.height.max(since_sale.height);
         let height = by_clock.max(signed_at).max(self.chain.covered_tip().unwrap_or(0));
@@ -62,6 +73,7 @@ impl AcceptProofHandler<'_> {
         };
         let presumed_ms =
             since_sync.presumed_ms.max(since_sale.presumed_ms).saturating_add(missed_ms);
-        Some(Estimate { height, presumed_ms, ..since_sync })
+        let date = since_sync.date.later_by(presumed_ms - since_sync.presumed_ms);
+        Some(Estimate { height, presumed_ms, date, ..since_sync })
     }
 }

@@ -12,6 +12,7 @@ use crate::borrows::OfferPaymentHandler;
 use crate::parts::payer::early::LastHeight;
 use crate::parts::payer::lookups::Lookups;
 use crate::parts::payer::offers::QUICK_OFFERS;
+use crate::records::calendar::DRIFT_MS;
 use crate::records::clocks::Elapsed;
 use crate::records::outgoing::Expiry;
 use crate::timing::HEIGHT_KEPT_MS;
@@ -30,17 +31,23 @@ impl OfferPaymentHandler<'_> {
         let first = self.chain.covered_tip().filter(|_| self.last_height.is_none());
         let Some(height) = self.heights().height().map(|it| it.low).or(first) else { return };
         let (now, block_ms) = (self.context.clocks(), self.directory.block_ms);
-        let at_ms = now.unix_ms();
+        let (at_ms, mut date) = (now.unix_ms(), self.context.date());
+        // A date in doubt may be ahead, and would put off every deadline. The chain's count never is.
+        if let Some(last) = self.last_height.filter(|_| self.context.calendar().is_in_doubt(now)) {
+            date = date.min(last.date_of(height, block_ms));
+        }
         let may_pay = |at| self.directory.features.let_pay(self.wake_token.features(), at);
         let serves = |last: LastHeight| {
             let guess = last.blocks_since(at_ms, block_ms).map(|it| last.height.saturating_add(it));
-            at_ms < last.at_ms.saturating_add(HEIGHT_KEPT_MS)
+            let drift_ms = last.date_of(height, block_ms).unix_ms().abs_diff(date.unix_ms());
+            at_ms < last.at().unix_ms().saturating_add(HEIGHT_KEPT_MS)
+                && drift_ms <= DRIFT_MS + u64::from(DRIFT_BLOCKS + 1) * block_ms
                 && (now.boot().is_none() || now.since(last.at()).is_some_and(Elapsed::is_measured))
                 && may_pay(last.height) == may_pay(height)
                 && guess.is_some_and(|it| it.abs_diff(height) <= DRIFT_BLOCKS)
         };
         if !self.last_height.is_some_and(serves) {
-            self.last_height.note(height, now);
+            self.last_height.note(LastHeight::new(height, now, date));
         }
     }
 

@@ -42,7 +42,7 @@ impl Device {
     }
 
     fn date_ms(&self, hear: impl FnOnce(&mut Calendar)) -> u64 {
-        self.rig.phone.store.check_date(self.clocks(), hear).unwrap()
+        self.rig.phone.store.check_date(self.clocks(), hear).unwrap().date_ms(self.clocks())
     }
 
     /// The greeting comes before the towers' height.
