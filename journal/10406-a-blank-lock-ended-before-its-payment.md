@@ -11,6 +11,7 @@ It backs a lock only if that has exactly its nearest payment's timeout, so a cap
 
 **Not chosen.** With no blank draft beside any long letter, a stranger could slow every wake of a payee.
 
-**Tests.** `a_payee_whose_wake_is_cut_in_mid_claim_has_all_of_its_payments_time` failed without the fix. `a_long_letter_beside_a_usual_one_costs_no_round_trip`.
+**Tests.** `a_payee_whose_wake_is_cut_in_mid_claim_has_all_of_its_payments_time` failed without the fix. `a_long_letter_beside_a_usual_one_costs_no_round_trip` guards the usual case.
+`a_blank_lock_stands_no_longer_than_a_payee_can_ask_for` expected the capped timeout, and now expects no blank lock past the cap.
 
 **Cost.** A payee whose letters all have over 7 days left waits a fourth round trip. A lock that 0.9.0 has already backed keeps its timeout.

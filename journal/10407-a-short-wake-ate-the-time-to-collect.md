@@ -22,7 +22,8 @@ The order keeps its id, its number and its one line. So a restore must never tak
 With no time added, every gap of over 30 s would cost a new order. A line of its own for each attempt would show a program a rejected id that is then paid.
 
 **Tests.** `flights::late_signatures` loses the proposal, the signature or the revocation, and then cuts, restores, cancels or closes at each moment of the next wake. Without the fix a payment was saved with less than its time.
-Two tests in `flights::offers` expected a lapsed hold to be rejected, and now expect it to be saved once. A third expects the added time.
+Two tests in `flights::offers` expected a lapsed hold to be rejected, and now expect it to be saved once. A third expects the added time, and so does one in `flights::clocks`.
+The payment in `cheats::defences`' `cover_ms` has a fixed expiry. Its relay stalls for a minute, so it would now be renewed, and the test would time two records where its limit is for one.
 
 **Cost.** Each payment's cutoff is 0.5% later. A renewed order takes about seven round trips, of which two in a row must be in one wake, or in wakes under seven minutes apart. Its reference changes.
 If the phone is lost in the round trip between signing the hold back and its page, the unpaid order is restored as *elsewhere*. Apps of 0.9.0 behave as before.

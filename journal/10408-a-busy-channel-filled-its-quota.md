@@ -15,7 +15,8 @@
 
 The relay does all this, so apps of 0.9.0 gain too. A relay that will not renew is a relay that refuses service, and the phone can close, which takes no record.
 
-**Not chosen.** A fixed number of states cannot follow the quota, which each operator sets. With no quota for earned records, a channel whose phone refuses each splice would have no bound.
+**Not chosen.** The relay first kept the towers' word in the session, and a phone that dialled again after each invitation claimed on past its quota.
+A fixed number of states cannot follow the quota, which each operator sets. With no quota for earned records, a channel whose phone refuses each splice would have no bound.
 Diaries are told their room in the attestation's count, which records already use, and which only the phone can check.
 
 **Tests.** `flows::renewals::busy` has a till that is never idle, a channel that is over its quota already, and a phone that answers no invitation. All three failed without the fix.

@@ -56,13 +56,11 @@ fn a_wake_takes_the_short_way_unless_a_cutoff_is_within_six_hours() {
 
 #[test]
 fn a_blank_lock_stands_no_longer_than_a_payee_can_ask_for() {
-    let mut world = with_letters(&[Expiry::After(700 * HOUR_BLOCKS)], 0);
-    world.wake(PAYEE);
-    lose(&mut world, DOWN, has_blank_locks);
-    world.sleep(PAYEE);
-    let timeout = world.hosted_channel(PAYEE).newest_state().claims[0].timeout;
-    let lead = world.margins().claim_cutoff(timeout) - world.height();
-    assert!(lead.abs_diff(7 * 24 * HOUR_BLOCKS) <= 1, "{lead} blocks");
+    for (hours, way) in [(7 * 24, [1, 0, 0]), (7 * 24 + 2, [0, 1, 0]), (700, [0, 1, 0])] {
+        let mut world = with_letters(&[Expiry::After(hours * HOUR_BLOCKS)], 0);
+        round_trips_until(&mut world, 1);
+        assert_eq!(ways(&mut world), way, "{hours} hours");
+    }
 }
 
 #[test]

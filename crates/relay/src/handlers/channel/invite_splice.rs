@@ -12,9 +12,9 @@ use crate::parts::sessions::Splice;
 impl InviteSpliceHandler<'_> {
     pub fn on_filled(&mut self, tower: TowerId, tag: Tag, fill: Fill) {
         let group = self.settings.directory.tower(tower).map(|it| it.group);
-        let session = self.channels.phone_of(&tag).and_then(|it| self.sessions.touch_phone(&it));
-        if let Some((session, group)) = session.filter(|it| it.tag() == Some(tag)).zip(group) {
-            session.note_fill((group, tower), fill);
+        let phone = self.channels.phone_of(&tag).filter(|_| self.channels.open(&tag).is_some());
+        if let Some((phone, group)) = phone.zip(group) {
+            self.sessions.note_fill(phone, tag, ((group, tower), fill));
         }
     }
 
@@ -30,21 +30,16 @@ impl InviteSpliceHandler<'_> {
         if self.channels.open(&tag).is_some_and(Channel::has_blank_draft) {
             return;
         }
-        let is_open = self.channels.open(&tag).is_some();
-        if is_open && self.room().renews_filled(connection) {
-            if session.must_renew() || self.effects.is_due(at_ms, Timer::Session(connection)) {
-                self.liquidity
-                    .note_renewal(self.chain.height(), self.settings.directory.relays.len());
-                self.sessions[&connection].prepare_splice();
-            }
-            return;
-        }
         // The phone has lost the relay's signatures, or has seen a conflict that came before the
         // relay watched. Only another attempt can free the channel.
         let is_given_up =
             |it: &Unconfirmed| it.tx.is_none() || (session.wants_splice() && !it.is_in_a_block());
         let is_wanted = match self.channels.open(&tag) {
-            Some(_) => session.wants_splice() || self.room().wanted_room(connection).is_some(),
+            Some(_) => {
+                session.wants_splice()
+                    || self.room().wanted_room(connection).is_some()
+                    || self.room().renews_filled(connection)
+            }
             None => self
                 .channels
                 .splices_of(session.phone(), tag, self.chain)
@@ -77,9 +72,8 @@ impl InviteSpliceHandler<'_> {
                 self.settings,
                 self.context.now_ms,
             )
-            && self.effects.is_due(session.invite_from_ms(), Timer::Session(connection))
         {
-            if self.room().may_renew_worn(connection) {
+            if self.room().may_renew_worn(connection) || self.room().renews_filled(connection) {
                 self.liquidity
                     .note_renewal(self.chain.height(), self.settings.directory.relays.len());
             }

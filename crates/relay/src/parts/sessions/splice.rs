@@ -1,9 +1,9 @@
 //! A session's way to a new channel or a splice: the invitation, and the relay's offer.
 
+use tallyfern_wire::Tag;
 use tallyfern_wire::limits::SLOW_LINK_MS;
 use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::tower::{Fill, Ticket};
-use tallyfern_wire::{GroupId, Tag, TowerId};
 
 use super::Session;
 use crate::parts::channels::Offered;
@@ -68,29 +68,22 @@ impl Session {
     }
 
     pub fn put_splice_off(&mut self, now_ms: u64) {
-        self.invite_from_ms = now_ms + SPLICE_RETRY_MS;
-        self.splice = match self.must_renew() {
-            true => Splice::Wanted,
-            false => Splice::NotBefore(self.invite_from_ms),
-        };
+        self.splice = Splice::NotBefore(now_ms + SPLICE_RETRY_MS);
     }
 
-    pub fn invite_from_ms(&self) -> u64 {
-        self.invite_from_ms
-    }
-
-    pub fn note_fill(&mut self, tower: (GroupId, TowerId), fill: Fill) {
-        self.fills.note(tower, fill);
+    /// Whether no splice is under way, or must come first.
+    pub fn may_start_claims(&self) -> bool {
+        matches!(self.splice, Splice::NotBefore(_)) && !self.must_renew()
     }
 
     /// Whether its towers will soon be full, unless its channel is spliced.
     pub fn should_renew(&self) -> bool {
-        self.fills.have_reached(Fill::Half)
+        self.fill.is_some()
     }
 
     /// Whether they have room left for little more than that splice.
     pub fn must_renew(&self) -> bool {
-        self.fills.have_reached(Fill::SevenEighths)
+        self.fill == Some(Fill::SevenEighths)
     }
 
     /// The phone has answered its greeting, and that with no `Request`.

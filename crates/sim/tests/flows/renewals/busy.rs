@@ -7,7 +7,7 @@ use tallyfern_wire::phone::ToRelay;
 use super::{PAYEE, PAYER, pay};
 use crate::shown;
 
-/// About 24 payments of a payee's.
+/// About 48 payments of a payee's.
 const QUOTA_BYTES: u64 = 24_000;
 
 fn quotas(ticket_bytes: u64) -> Quotas {
@@ -31,7 +31,7 @@ fn sell(world: &mut World) -> bool {
 fn a_till_that_is_never_idle_is_renewed_before_its_towers_are_full() {
     let mut world = with_a_till(quotas(QUOTA_BYTES));
     (0..60).for_each(|sale| assert!(sell(&mut world), "sale {sale} is not paid"));
-    assert!((3..=6).contains(&shown!(world, PAYEE, Spliced)));
+    assert_eq!(shown!(world, PAYEE, Spliced), 2, "it is renewed at each half");
     world.finish();
 }
 
@@ -39,7 +39,7 @@ fn a_till_that_is_never_idle_is_renewed_before_its_towers_are_full() {
 fn a_channel_that_is_over_its_quota_already_gets_its_payment_and_is_renewed() {
     let mut world = with_a_till(Quotas::UNLIMITED);
     (0..30).for_each(|_| assert!(sell(&mut world)));
-    world.env.shape.tower_quotas = quotas(QUOTA_BYTES / 2);
+    world.env.shape.tower_quotas = quotas(QUOTA_BYTES / 4);
     for tower in (0..3).map(Party::Tower) {
         world.kill(tower, Death::Crash);
         world.start(tower, Disk::Kept);

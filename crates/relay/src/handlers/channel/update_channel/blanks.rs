@@ -7,7 +7,6 @@ use tallyfern_wire::{Amount, ConnectionId, Tag};
 
 use crate::borrows::UpdateChannelHandler;
 use crate::handlers::collect::claim_letters::Backing;
-use crate::parts::sessions::Splice;
 
 /// A draft may have this part of what is left of the budget, so no few phones can end them all.
 const DRAFT_PART: Amount = 16;
@@ -40,7 +39,7 @@ impl UpdateChannelHandler<'_> {
         // An offer would wait for the locks too.
         let is_able = (!session.shown().is_empty() && session.agenda().offer_count() == 0)
             && (session.presence().allows_claims() && !self.pace.is_waiting(connection))
-            && matches!(session.splice(), Splice::NotBefore(_))
+            && session.may_start_claims()
             && (self.chain.is_fresh(now_ms) && !self.channels.is_unfunded(&tag, self.recent));
         let takes_it =
             |it: &&Channel| is_able && it.may_draft_blank() && session.may_draft(it, now_ms);

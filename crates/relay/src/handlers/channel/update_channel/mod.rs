@@ -107,7 +107,7 @@ impl UpdateChannelHandler<'_> {
                     self.channels,
                     mailbox,
                 );
-                if is_funded {
+                if is_funded && !self.sessions[&connection].must_renew() {
                     self.admit_offers(connection, tag, funds, &mut changes);
                 }
             }

@@ -148,9 +148,9 @@ impl OfferPaymentHandler<'_> {
         } else {
             let last = self.last_height.as_ref()?;
             let blocks = last.blocks_since(self.context.now_ms(), self.directory.block_ms)?;
-            let margins = self.directory.margins;
-            (blocks <= margins.blocks_to_collect(life) / LIFE_TO_GUESS)
-                .then(|| last.height.saturating_add(blocks + head_start(life, margins)))?
+            let added = blocks.saturating_add(head_start(life, self.directory.margins));
+            (added <= self.directory.margins.blocks_to_collect(life) / LIFE_TO_GUESS)
+                .then(|| last.height.saturating_add(added))?
         };
         Some((height, Some(height)))
     }
