@@ -13,9 +13,9 @@ use tallyfern_wallet::phone::{Books, Transfer};
 use tallyfern_wallet::{Mark, Payment, Setup, Turn, Wallet};
 use tallyfern_wire::channel::Step;
 use tallyfern_wire::directory::Directory;
-use tallyfern_wire::payment::Letter;
+use tallyfern_wire::payment::{Face, Letter, Notice};
 use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{Height, PhoneId, RelayId, StateNumber, Tag, codec};
+use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, RelayId, ReleaseHash, StateNumber, Tag, codec};
 
 #[derive(Clone)]
 pub struct PhoneStore {
@@ -121,6 +121,26 @@ impl StoredChannel {
     }
 }
 
+/// The start of a relay's record of a payment.
+#[derive(Deserialize)]
+pub(crate) struct StoredPayment {
+    _payer: (PhoneId, Tag),
+    pub face: Face,
+    _terms: (Amount, Vec<u8>, bool, ReleaseHash),
+    pub payee_relay: RelayId,
+    _notice: Option<Box<Notice>>,
+    status: u8,
+}
+
+impl StoredPayment {
+    pub fn is_held(&self) -> bool {
+        self.status == HELD
+    }
+}
+
+/// The place of `Held` among a payment's statuses.
+const HELD: u8 = 1;
+
 /// What a relay's leaders were told is committed, kept apart from the replicas' own stores.
 #[derive(Default)]
 pub struct RelayStore {
@@ -188,11 +208,29 @@ impl RelayStore {
 
     /// Whether a splice or a close has ended the channel's updates.
     pub(crate) fn is_over(&self, tag: Tag) -> bool {
-        let key = codec::encode_versioned(Prefix::Channels as u8, &tag);
-        self.record(&key).is_none_or(|value| {
-            let start = postcard::take_from_bytes::<(StoredChannel, u8)>(&value[1..]);
-            start.expect("a channel's phase follows it").0.1 >= REPLACED
-        })
+        self.phase(tag).is_none_or(|it| it >= REPLACED)
+    }
+
+    pub(crate) fn is_replaced(&self, tag: Tag) -> bool {
+        self.phase(tag) == Some(REPLACED)
+    }
+
+    fn phase(&self, tag: Tag) -> Option<u8> {
+        let value = self.record(&codec::encode_versioned(Prefix::Channels as u8, &tag))?;
+        let start = postcard::take_from_bytes::<(StoredChannel, u8)>(&value[1..]);
+        Some(start.expect("a channel's phase follows it").0.1)
+    }
+
+    pub(crate) fn payment(&self, hash: &PaymentHash) -> Option<StoredPayment> {
+        let value = self.records.get(&codec::encode_versioned(Prefix::Payments as u8, hash))?;
+        Some(postcard::take_from_bytes(&value[1..]).expect("a record starts with these").0)
+    }
+
+    pub(crate) fn coins_worth(&self) -> Amount {
+        let worth = |(_, value): (_, &Vec<u8>)| {
+            postcard::take_from_bytes::<Amount>(&value[1..]).expect("a coin starts with that").0
+        };
+        self.scan(Prefix::Coins as u8).map(worth).fold(0, Amount::saturating_add)
     }
 
     /// The channel as it was opened.

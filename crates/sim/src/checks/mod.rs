@@ -5,6 +5,7 @@ mod books;
 mod calls;
 mod channels;
 mod closes;
+mod cover;
 mod envelopes;
 mod money;
 mod notes;
@@ -25,6 +26,7 @@ use tallyfern_wire::chain::is_commitment;
 use tallyfern_wire::channel::Side;
 use tallyfern_wire::directory::RelayStatus;
 
+pub(crate) use cover::Promises;
 pub(crate) use wiretap::Wiretap;
 
 use crate::world::BURIAL_BLOCKS;

@@ -24,6 +24,7 @@ use tallyfern_wire::{Amount, Height, PaymentHash, Tag};
 pub(crate) use drain::BURIAL_BLOCKS;
 pub use faults::{Death, Disk};
 
+use crate::checks::Promises;
 use crate::nodes::relay_settings;
 use crate::{Action, Actor, Env, Frame, Party, Phone, Shape, logs};
 
@@ -53,6 +54,7 @@ pub struct World {
     pub(crate) waiting_since_ms: BTreeMap<u64, u64>,
     /// The letters that each phone had as it woke, until it is synced.
     pub(crate) waiting_at_wake: BTreeMap<usize, BTreeSet<PaymentHash>>,
+    pub(crate) promises: Promises,
 }
 
 impl World {
@@ -101,6 +103,7 @@ impl World {
             next_check_ms: 0,
             waiting_since_ms: BTreeMap::new(),
             waiting_at_wake: BTreeMap::new(),
+            promises: Promises::default(),
         };
         world.phones.iter_mut().for_each(|phone| phone.turn(&mut world.env));
         shape.servers().into_iter().for_each(|server| world.start(server, Disk::Kept));
@@ -165,6 +168,7 @@ impl World {
         if self.env.fuses.get(&party) == Some(&0) {
             self.kill(party, Death::PowerCut);
         }
+        self.check_cover();
         if self.now_ms() >= self.next_check_ms {
             self.next_check_ms = self.now_ms() + CHECK_EVERY_MS;
             self.check_waits();

@@ -2,13 +2,14 @@
 
 mod failovers;
 mod misjudged;
+mod promised_twice;
 mod top_ups;
 
 use tallyfern_sim::{Shape, World};
 use tallyfern_wire::Amount;
 
 use super::scene::{
-    PROMISE_MS, collect, collect_within, fill, fund, offer, pay, run_blocks, shape,
+    PROMISE_MS, assert_covered, collect, collect_within, fill, fund, offer, pay, run_blocks, shape,
     vanish_in_mid_claim, withdraw_all,
 };
 use crate::visit;

@@ -41,6 +41,12 @@ fn linger(world: &mut World, phone: usize) {
     world.sleep(phone);
 }
 
+#[track_caller]
+pub fn assert_covered(world: &World) {
+    let found = world.env.history.findings.iter().find(|it| it.check == "cover");
+    assert_eq!(found, None, "seed {}: coins are promised twice", world.env.shape.seed);
+}
+
 /// Gives the sum of those that are saved.
 pub fn offer(world: &mut World, from: usize, to: usize, amounts: &[Amount]) -> Amount {
     let before = world.events(from).count();
@@ -52,6 +58,7 @@ pub fn offer(world: &mut World, from: usize, to: usize, amounts: &[Amount]) -> A
     world.wake(from);
     assert!(world.run_until(PROMISE_MS, |it| answers(it) >= all), "an offer has no answer");
     linger(world, from);
+    assert_covered(world);
     let is_saved = |order| {
         let mut events = world.events(from).skip(before);
         events.any(|it| matches!(it, Event::Saved { id, .. } if *id == order))
