@@ -11,7 +11,7 @@ const TRADER: usize = 1;
 const FIRM: usize = 3;
 const WORKER: usize = 5;
 const NEIGHBOUR: usize = 7;
-const PRICE: Amount = 700_000;
+const PRICE: Amount = 1_200_000;
 
 /// A relay that has rejected a payment takes its idle trunks' money back, so one pass would leave some.
 fn fill_up(world: &mut World) -> Amount {
@@ -33,7 +33,7 @@ fn relays_that_cannot_reach_each_other_do_not_save_against_the_same_coins() {
     world.partition(&[&[Party::Replica(0, 0)], &[Party::Replica(1, 0)]]);
     let wages = fill(&mut world, FIRM, WORKER);
     let sales = offer(&mut world, BUYER, TRADER, &[100_000; 45]);
-    assert!(wages > 2_500_000 && sales >= PRICE, "{wages} and {sales} are saved");
+    assert!(wages > 2_500_000 && sales >= 1_000_000, "{wages} and {sales} are saved");
     world.heal();
     run_blocks(&mut world, 10);
     collect(&mut world, WORKER, wages);
