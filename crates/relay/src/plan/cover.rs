@@ -1,11 +1,14 @@
-//! The one rule for a relay's money: its coins must cover all that it has saved.
+//! The one rule for a relay's money: it says yes only against coins that it has set aside.
 //!
 //! It counts on no money that has yet to come back. A lock can pin any trunk, so a trunk counts only
 //! for what it can send its own peer. A payee can sleep on any top-up, so all room is added up.
 
+use tallyfern_admin::Tally;
 use tallyfern_wire::Amount;
+use tallyfern_wire::credit::Credit;
 
-use super::size::{SMALL, Size, TOP_UP_FEE, TRUNK_RESERVE};
+use super::inflow::{Inflow, cap};
+use super::size::{Size, TOP_UP_FEE, TRUNK_RESERVE};
 
 /// This part of the coins is never promised. It is for fees that rise, and for payments that no
 /// relay could reject: open notes, and those that follow a payee.
@@ -20,6 +23,14 @@ const LEFT_PART: Amount = 8;
 const FEES: Amount = 3 * TOP_UP_FEE;
 /// A little more than a usual top-up costs.
 const USUAL_TOP_UP_FEE: Amount = TOP_UP_FEE / 2;
+/// All peers together have this part of what is spare as credit, without asking.
+const CREDIT_PART: Amount = 2;
+/// The largest payment is this part of a peer's share, so its cap takes a third.
+const LARGEST_PART: Amount = 6;
+/// This part of a share is for the fees of top-ups.
+const FEES_PART: Amount = 8;
+/// A peer's count of payments, if the fee of a top-up is kept for every phone anyway.
+const ANY_COUNT: u64 = 1 << 20;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Cover {
@@ -29,14 +40,17 @@ pub(crate) struct Cover {
     pub coins: Amount,
     /// For the trunks that held payments and unspent notes lack.
     pub for_trunks: Amount,
-    /// What the payees of the relay's own phones' payments lack.
-    pub room: Amount,
-    /// The sum of peers' letters. Nobody looks whether their payees have room.
-    pub letters: Amount,
-    /// The most that one of those takes at once.
-    pub largest_stake: Amount,
-    /// How many payments are in `room` and `letters`.
-    pub roomless: u64,
+    /// The payments between the relay's own phones.
+    pub own: Tally,
+    /// The sum of [`Inflow::firm`] for all peers.
+    pub firm: Tally,
+    /// And of [`Inflow::whole`].
+    pub whole: Tally,
+    /// The room that top-ups have given for those payments already.
+    pub placed: Amount,
+    /// For letters that came with no draw when too little was free. Nobody was promised it, and
+    /// nobody else is.
+    pub wanted: Amount,
     /// With a channel. One top-up serves all that wait for one of them.
     pub phones: u64,
     pub peers: u64,
@@ -85,15 +99,11 @@ impl Outflow {
 }
 
 impl Cover {
-    /// For the payments that this relay has saved itself.
-    fn owed(&self) -> Amount {
-        self.for_trunks + with_fee(self.room) + self.roomless.min(self.phones) * USUAL_TOP_UP_FEE
-    }
-
-    /// A third of a stake is room, which is in the sum of the letters.
-    fn letters_cap(&self) -> Amount {
-        let least = if self.letters == 0 { 0 } else { trunk_cost(SMALL.cap) };
-        least.max(self.largest_stake - self.largest_stake / 3)
+    /// For the payments that this relay has saved itself, and these of its peers.
+    fn with_peers(&self, inflows: Tally) -> Amount {
+        let top_ups = self.own.count.saturating_add(inflows.count).min(self.phones);
+        let room = with_fee(self.own.amount).saturating_add(inflows.amount);
+        room.saturating_sub(self.placed).saturating_add(self.for_trunks + top_ups * USUAL_TOP_UP_FEE)
     }
 
     fn usable(&self) -> Amount {
@@ -102,40 +112,82 @@ impl Cover {
 
     /// The coins with which the relay can deliver all that it has saved.
     pub fn needed(&self) -> Amount {
-        self.owed() + self.letters + self.letters_cap()
+        self.with_peers(self.firm)
+    }
+
+    /// And all that its peers may still save unasked.
+    pub fn set_aside(&self) -> Amount {
+        self.with_peers(self.whole)
     }
 
     /// What the relay may promise, or lend ahead of need.
     pub fn free(&self) -> Amount {
-        self.usable().saturating_sub(self.needed())
+        self.usable().saturating_sub(self.set_aside()).saturating_sub(self.wanted)
     }
 
-    /// The most that one peer's letters may add up to, if `kept` is kept for them now.
-    pub fn quota(&self, kept: Amount) -> Amount {
-        let most = kept + self.free();
-        most.saturating_sub(self.left_by_letters()).max(self.least_quota().min(most))
+    /// What would be free if the peers gave their idle credit back.
+    pub fn spare(&self) -> Amount {
+        self.usable().saturating_sub(self.needed()).saturating_sub(self.wanted)
     }
 
-    /// What a peer may hold for this relay unasked. All peers can do so at once.
-    pub fn intake(&self, kept: Amount) -> Amount {
-        let with_share = |amount: Amount| kept + amount / self.peers.max(1);
-        let least = self.least_quota().min(with_share(self.free()));
-        let usual = with_share(self.free().saturating_sub(self.left_by_letters()));
-        usual.max(least).min(self.quota(kept))
+    /// The room that top-ups for the relay's own phones' payments may take.
+    pub fn own_room(&self) -> Amount {
+        self.own.amount.saturating_sub(self.placed)
     }
 
-    fn left_by_letters(&self) -> Amount {
-        self.usable().saturating_sub(self.owed()) / LEFT_PART
+    /// How much more may be set aside for a peer that has `inflow`.
+    pub fn quota_left(&self, inflow: Inflow) -> Amount {
+        let left = self.usable().saturating_sub(self.with_peers(Tally::default())) / LEFT_PART;
+        let least = (left / 2 / self.peers.max(1)).saturating_sub(inflow.whole().amount);
+        self.free().saturating_sub(left).max(least.min(self.free()))
     }
 
-    fn least_quota(&self) -> Amount {
-        self.left_by_letters() / 2 / self.peers.max(1)
+    /// With one peer's inflow turned into the next.
+    pub fn with_inflow(mut self, [before, after]: [Inflow; 2]) -> Self {
+        self.firm += after.firm();
+        self.firm -= before.firm();
+        self.whole += after.whole();
+        self.whole -= before.whole();
+        self
     }
 
-    /// The room that one top-up may add for peers' letters, of which this is the `largest`. The
-    /// payee may sleep on it, so none of it is owed.
-    pub fn loan_for_letters(&self, largest: Amount) -> Amount {
-        self.coins.saturating_sub(self.owed() + stake(largest, 0))
+    pub fn takes(self, change @ [before, _]: [Inflow; 2]) -> bool {
+        self.with_inflow(change).set_aside().saturating_sub(self.set_aside()) <= self.quota_left(before)
+    }
+
+    /// As much of `more` credit as the relay may grant a peer that has `inflow`.
+    pub fn affordable(self, inflow: Inflow, more: Credit) -> Credit {
+        let takes = |it: &Credit| self.takes([inflow, inflow.with_credit(*it)]);
+        if takes(&more) {
+            return more;
+        }
+        let least = Credit { sum: more.sum.min(1), ..more };
+        let fitting = [least, Credit { largest: 0, ..least }].into_iter().find(takes);
+        fitting.map_or(Credit::NONE, |it| {
+            let cost = self.with_inflow([inflow, inflow.with_credit(it)]).set_aside() - self.set_aside();
+            Credit { sum: more.sum.min(it.sum + self.quota_left(inflow) - cost), ..it }
+        })
+    }
+
+    /// The idle credit of a peer that has `inflow`. All peers can have theirs at once.
+    pub fn share(&self, inflow: Inflow, most: Amount) -> Credit {
+        let (all, peers) = (self.spare() / CREDIT_PART, self.peers.max(1));
+        let (share, saved) = (all / peers, inflow.letters.with(inflow.drawn));
+        let count = match all / FEES_PART / USUAL_TOP_UP_FEE {
+            top_ups if top_ups >= self.phones => ANY_COUNT,
+            top_ups => top_ups / peers,
+        };
+        let largest = (share / LARGEST_PART).min(most);
+        let for_cap = cap(saved.with(Credit::payment(largest))).saturating_sub(cap(saved));
+        match (share - share / FEES_PART).saturating_sub(for_cap) {
+            sum if sum == 0 || count == 0 => Credit::NONE,
+            sum => Credit { sum, count, largest: largest.min(sum) },
+        }
+    }
+
+    /// What letters with no coins set aside may take: what is free, and the slack.
+    pub fn unpromised(&self) -> Amount {
+        self.coins.saturating_sub(self.set_aside())
     }
 
     pub fn is_tight(&self) -> bool {
@@ -161,27 +213,13 @@ impl Cover {
     }
 
     /// With one more payment between two of the relay's phones.
-    pub fn with_room(self, lack: Amount) -> Option<Self> {
-        let roomless = self.roomless + u64::from(lack > 0);
-        let next = Self { room: self.room + lack, roomless, ..self };
-        (lack == 0 || next.is_covered()).then_some(next)
+    pub fn with_own(mut self, amount: Amount) -> Self {
+        self.own += Tally::one(amount);
+        self
     }
 
-    /// With one more letter from a peer.
-    pub fn with_letter(self, amount: Amount, stake: Amount) -> Self {
-        let (letters, largest_stake) = (self.letters + amount, self.largest_stake.max(stake));
-        Self { letters, largest_stake, roomless: self.roomless + 1, ..self }
-    }
-
-    /// Whether that letter fits, if its peer has `kept` and `unseen` before it.
-    pub fn takes_letter(self, amount: Amount, (kept, unseen): (Amount, Amount)) -> bool {
-        let more =
-            self.with_letter(unseen + amount, stake(amount, amount)).needed() - self.needed();
-        kept + more <= self.quota(kept)
-    }
-
-    fn is_covered(&self) -> bool {
-        self.needed() <= self.usable()
+    pub fn is_covered(&self) -> bool {
+        self.set_aside().saturating_add(self.wanted) <= self.usable()
     }
 }
 
@@ -190,7 +228,7 @@ pub(crate) fn stake(amount: Amount, lack: Amount) -> Amount {
     trunk_cost(Size::bare(amount).cap).saturating_add(with_fee(lack))
 }
 
-fn trunk_cost(cap: Amount) -> Amount {
+pub(super) fn trunk_cost(cap: Amount) -> Amount {
     with_fee(cap + TRUNK_RESERVE)
 }
 

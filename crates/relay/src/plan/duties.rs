@@ -21,8 +21,12 @@ pub(crate) struct Duties {
     pub held: Vec<Amount>,
     /// How many of those are unspent notes, which name this relay.
     pub notes: u64,
-    /// By their payers' relays. Peers' notes that its phones may have accepted count too.
+    /// How many they are in all.
+    pub count: u64,
+    /// By their payers' relays. Peers' open draws, and notes that its phones may have accepted, count too.
     pub letters: Vec<Tally>,
+    /// For the credit that peers have yet to give back.
+    pub idle_credit: Amount,
     pub lent: Amount,
 }
 
@@ -30,9 +34,9 @@ impl Duties {
     pub fn cost(&self) -> Amount {
         match self.status {
             RelayStatus::Abandoned => 0,
-            // Its phones collect at their next relays.
-            RelayStatus::Retired => self.for_trunks(),
-            _ => self.for_trunks().saturating_add(self.for_letters()),
+            // Its phones collect at their next relays, and a trunk may open and close for each.
+            RelayStatus::Retired => self.for_trunks().saturating_add(self.count * TOP_UP_FEE),
+            _ => self.for_trunks().saturating_add(self.for_letters()).saturating_add(self.idle_credit),
         }
     }
 

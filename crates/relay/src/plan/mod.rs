@@ -6,6 +6,7 @@
 
 mod cover;
 mod duties;
+mod inflow;
 mod peer;
 mod size;
 mod waits;
@@ -17,6 +18,7 @@ use tallyfern_wire::{Amount, RelayId, Tag};
 
 pub(crate) use self::cover::{Cover, Outflow, stake};
 pub(crate) use self::duties::{Duties, MOST_LENT};
+pub(crate) use self::inflow::Inflow;
 use self::peer::MANY_TRUNKS;
 pub(crate) use self::peer::{MAX_TRUNKS, Peer, Supply, Wait};
 pub(crate) use self::size::{
@@ -87,7 +89,7 @@ impl Plan {
         plan.attainable = plan.coming() + plan.sum(|it| it.pledgeable().map(|it| it.own).sum());
         let for_others = plan.top_up() + plan.sum(|it| cost(plan.asked_cap(it)));
         plan.urgent = for_others + plan.sum(|it| plan.urgent_cost(it));
-        let for_others = for_others + plan.position.cover.room.saturating_sub(plan.top_up());
+        let for_others = for_others + plan.position.cover.own_room().saturating_sub(plan.top_up());
         let lack = |peer: &Peer| cost(plan.lack(peer, plan.urgent_payment(peer)));
         let due = for_others + plan.sum(|it| if it.need > 0 { lack(it) } else { 0 });
         // One small trunk to each peer comes before anything ample.
@@ -133,14 +135,16 @@ impl Plan {
         amounts.find(|&it| it <= self.attainable).unwrap_or(0)
     }
 
-    /// A peer may be lying, so it gets only a share, or what has been kept for a letter.
-    fn most_cap(&self) -> Amount {
-        let kept = self.position.cover.largest_stake.min(self.attainable.saturating_sub(cost(1)));
-        share(self.attainable).max(kept)
+    /// A peer may be lying, so beyond what is set aside for its cap it gets only a share, and nothing
+    /// that is set aside for others.
+    fn most_cap(&self, peer: &Peer) -> Amount {
+        let for_others = self.position.cover.set_aside().saturating_sub(peer.cap_set_aside);
+        let unpromised = share(self.attainable).min(self.attainable.saturating_sub(for_others));
+        unpromised.max(peer.cap_set_aside.min(self.attainable.saturating_sub(cost(1))))
     }
 
     fn asked_cap(&self, peer: &Peer) -> Amount {
-        let most = self.most_cap().min(self.position.largest.cap);
+        let most = self.most_cap(peer).min(self.position.largest.cap);
         peer.asked_caps.iter().map(|it| it.amount).find(|&it| it <= most).unwrap_or(0)
     }
 
@@ -249,7 +253,7 @@ impl Plan {
         (bid != Bid::Counter || !helps_no_payee).then_some(())?;
         let must_insist = bid == Bid::Lowered && helps_no_payee;
         let own = own.map(|(size, _)| size);
-        let is_due = bid.insists() && cap <= self.most_cap() && cap < self.at_hand();
+        let is_due = bid.insists() && cap <= self.most_cap(peer) && cap < self.at_hand();
         let granted = if is_due { cap } else { (self.free / GRANT_PART).max(SMALL.cap) };
         let granted = granted.max(own.map_or(0, |it| it.cap)).min(largest.cap);
         let granted = cap.min(granted).min(self.at_hand().saturating_sub(1));

@@ -16,6 +16,8 @@ pub(crate) struct Peer {
     /// Undecided payments, and debts that no trunk has taken.
     pub need: Amount,
     pub outflow: Outflow,
+    /// In coins, for a trunk that carries the peer's payments.
+    pub cap_set_aside: Amount,
     pub mean_payment: Amount,
     pub sent_lately: Amount,
     /// Payments that have lately found no trunk, largest first.
@@ -101,11 +103,7 @@ impl Peer {
             && self.needless().next().is_none()
     }
 
-    /// Whether the peer could send `amount` on a trunk that is there.
-    pub fn has_trunk_for_letter(&self, amount: Amount) -> bool {
-        self.has_trunk_for_letters(amount, amount)
-    }
-
+    /// Whether the peer could send them on a trunk that is there.
     pub fn has_trunk_for_letters(&self, largest: Amount, sum: Amount) -> bool {
         self.trunks.iter().any(|it| it.cap >= Size::bare(largest).cap && it.peers_spare >= sum)
     }

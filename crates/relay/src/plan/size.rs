@@ -44,7 +44,7 @@ impl Size {
     }
 
     /// The most that this can be for the notes of one sale that add up to `amount`.
-    pub(super) fn as_sale(amount: Amount) -> Amount {
+    pub fn as_sale(amount: Amount) -> Amount {
         amount + amount.min(MAX_PURSE_NOTES as Amount) * lock_cost(ANY_TRUNK)
     }
 

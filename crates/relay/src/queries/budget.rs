@@ -33,7 +33,9 @@ impl BudgetQuery<'_> {
 
     /// The most room that one phone gets beyond what waits for it.
     pub fn most_extra(&self) -> Amount {
-        self.free_funds() / EXTRA_PART
+        let (cover, free) = (self.headroom().cover(), self.free_funds());
+        // Peers give their idle credit back as less is left.
+        free.min((free + cover.spare() - cover.free()) / EXTRA_PART)
     }
 
     /// The most room that one phone gets with nothing to receive, once `beside` is lent too.

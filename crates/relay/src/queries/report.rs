@@ -110,7 +110,7 @@ impl ReportQuery<'_> {
                 trunk_spare: peers.iter().map(|peer| peer.spare).sum(),
                 owed: peers.iter().map(|peer| peer.owed).sum(),
                 needed: cover.needed(),
-                free: cover.free(),
+                free: cover.spare(),
                 is_short: self.liquidity.is_short(tip) || cover.is_uncovered(),
                 daily_loss: self.loans.losses().of_last_day(tip),
                 loss_bound: self.budget().loss_bound(),

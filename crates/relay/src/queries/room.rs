@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::{MAX_RENEWAL_ROUND_TRIP_MS, SLOW_LINK_MS};
-use tallyfern_wire::{Amount, ConnectionId, Height, PhoneId, Tag};
+use tallyfern_wire::{Amount, ConnectionId, Height, PhoneId, RelayId, Tag};
 
 use crate::borrows::RoomQuery;
 use crate::parts::channels::ChannelRecord;
 use crate::parts::liquidity::{MIN_TAKE_BACK, MIN_TOP_UP, is_worn};
-use crate::plan::{Cover, Size};
+use crate::plan::{Size, stake};
 use crate::timing::{FRESH_TOP_UP_BLOCKS, IDLE_ROOM_BLOCKS};
 use crate::upgrade::is_outdated;
 
@@ -130,7 +130,7 @@ impl RoomQuery<'_> {
         let record = self.channels.get(&tag)?;
         let room = record.channel.state().balances.host;
         if let Some(smallest) = session.letters().blocked() {
-            let waiting = self.room_for_letters(session.phone(), room);
+            let (waiting, most) = self.room_for_letters(session.phone(), room);
             let at_hand = self.utxos.funds().min(self.utxos.reach()) / 2;
             let waiting = waiting.max(smallest);
             let drawn = drawn_room(record);
@@ -144,7 +144,7 @@ impl RoomQuery<'_> {
             // The extra must not put the top-up out of reach.
             let wanted = wanted.min((room + self.utxos.most_for_top_up()).max(smallest));
             let wanted = wanted.min(self.settings.max_room);
-            return (wanted >= smallest && wanted > room && self.utxos.can_spare(wanted - room))
+            return ((smallest..=wanted).contains(&wanted.min(most)) && wanted > room && self.utxos.can_spare(wanted - room))
                 .then_some(wanted);
         }
         let is_idle =
@@ -161,37 +161,40 @@ impl RoomQuery<'_> {
             .then_some(kept)
     }
 
-    /// The room for all the letters that wait, as far as it leaves what the relay owes, and the
-    /// cap that those letters need. Room for its own phones' payments is a part of what it owes.
-    pub fn room_for_letters(&self, phone: PhoneId, room: Amount) -> Amount {
+    /// The room for the letters that wait, and the most that they may have. Those with no coins set
+    /// aside count only as far as they leave all that is promised, and the cap that they need.
+    pub fn room_for_letters(&self, phone: PhoneId, room: Amount) -> (Amount, Amount) {
         let cover = self.budget().headroom().cover();
         let waiting = self.mail.of(phone).filter(|mail| mail.is_waiting() && mail.claim.is_none());
-        let amounts = |is_own| {
-            let letters =
-                waiting.clone().filter(move |it| (it.origin == self.settings.id) == is_own);
-            letters.map(|it| it.letter.face.amount)
-        };
-        let peers = amounts(false).filter(|&it| Size::bare(it).cap <= cover.means);
-        let own: Amount = amounts(true).sum();
-        let most = own.max(room) + cover.loan_for_letters(self.largest_with_no_trunk(phone, cover));
+        let (covered, rest): (Vec<_>, Vec<_>) =
+            waiting.partition(|it| it.is_covered() || it.origin == self.settings.id);
+        let covered = covered.iter().map(|it| it.letter.face.amount).fold(0, Amount::saturating_add);
+        let rest = rest.iter().map(|it| (it.origin, it.letter.face.amount));
+        let rest = Vec::from_iter(rest.filter(|&(_, amount)| Size::bare(amount).cap <= cover.means));
+        let cap = stake(self.largest_with_no_trunk(&rest), 0);
+        let most = covered.max(room).saturating_add(cover.unpromised());
+        let with_cap = most.saturating_sub(cap).max(room);
         // Room for a part of a letter would be of no use.
-        peers.fold(own, |sum, amount| if sum + amount <= most { sum + amount } else { sum })
+        let add = |sum, &(_, amount): &_| if sum + amount <= with_cap { sum + amount } else { sum };
+        (rest.iter().fold(covered, add), most)
     }
 
     /// A cap that is in a trunk already needs no coins, if that trunk can bring all its peer's letters.
-    fn largest_with_no_trunk(&self, phone: PhoneId, cover: Cover) -> Amount {
+    fn largest_with_no_trunk(&self, letters: &[(RelayId, Amount)]) -> Amount {
         let mut peers = BTreeMap::<_, (Amount, Amount)>::new();
-        for mail in self.mail.of(phone).filter(|it| it.is_waiting() && it.claim.is_none()) {
-            let amount = mail.letter.face.amount;
-            if mail.origin != self.settings.id && Size::bare(amount).cap <= cover.means {
-                let (largest, sum) = peers.entry(mail.origin).or_default();
-                (*largest, *sum) = (amount.max(*largest), sum.saturating_add(amount));
-            }
+        for &(origin, amount) in letters {
+            let (largest, sum) = peers.entry(origin).or_default();
+            (*largest, *sum) = (amount.max(*largest), sum.saturating_add(amount));
         }
         let lacking = peers.into_iter().filter(|&(relay, (largest, sum))| {
             !self.position().peer(relay).has_trunk_for_letters(largest, sum)
         });
         lacking.map(|(_, (largest, _))| largest).max().unwrap_or(0)
+    }
+
+    /// What the relay could find for a sale that goes as one payment.
+    pub fn spare_for_a_sale(&self) -> Amount {
+        self.budget().headroom().cover().spare()
     }
 
     /// The room of a top-up that was cut short, while letters still need it. None is shown or

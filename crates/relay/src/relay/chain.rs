@@ -109,6 +109,8 @@ impl Relay {
             self.parts.undo_reorg().tend_undone();
             self.parts.keep_cover().review_cover();
             self.parts.follow_plan().plan_funds();
+            self.parts.keep_cover().review_credit();
+            self.parts.decide_payment().repeat_put_off_notices();
             // Or else a trunk would take the largest coin in each block, and it would never be split.
             self.parts.tend_funds().tend_coins();
             self.parts

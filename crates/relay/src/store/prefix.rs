@@ -9,7 +9,11 @@ pub enum Prefix {
     NotesByExpiry = b'&',
     NoteCounts = b'(',
     Namesakes = b')',
+    /// Up to 0.9.0, like `LetterQuotas` and `MailStakes`.
     Statements = b'{',
+    Credits = 0xc0,
+    Grants = 0xc1,
+    PlacedRoom = 0xc2,
     /// The leader's directory. Its driver writes this and the next.
     Directory = b'*',
     Reloads = b'/',
@@ -87,6 +91,7 @@ pub enum Prefix {
     MailByExpiry = b'=',
     MailSums = b'>',
     MailStakes = b'}',
+    OwedSums = 0xc3,
     MemberSums = b'?',
     LoanSums = b'@',
     BucketSums = b'%',
@@ -113,6 +118,7 @@ impl Prefix {
         Self::MailByExpiry,
         Self::MailSums,
         Self::MailStakes,
+        Self::OwedSums,
         Self::MemberSums,
         Self::LoanSums,
         Self::BucketSums,

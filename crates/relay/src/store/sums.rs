@@ -49,7 +49,11 @@ impl<K: Copy + Ord + Serialize + DeserializeOwned> Sums<K> {
     }
 
     pub fn clear(&mut self) {
-        for (key, _) in Vec::from_iter(self.iter()) {
+        self.retain(|_| false);
+    }
+
+    pub fn retain(&mut self, is_kept: impl Fn(K) -> bool) {
+        for (key, _) in Vec::from_iter(self.iter().filter(|(key, _)| !is_kept(*key))) {
             self.0.remove(&key);
         }
     }

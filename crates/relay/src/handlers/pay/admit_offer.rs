@@ -1,99 +1,85 @@
 //! Whether the relay takes a payment that a phone offers.
 
 use tallyfern_wire::channel::{Lock, Side};
+use tallyfern_wire::credit::Credit;
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::limits::MAX_HOLDS;
 use tallyfern_wire::phone::Rejection;
-use tallyfern_wire::purse::{MAX_NOTES, NoteTerms};
-use tallyfern_wire::{Amount, PhoneId, Tag};
+use tallyfern_wire::purse::MAX_NOTES;
+use tallyfern_wire::{Amount, ConnectionId, PhoneId, RelayId, Tag};
 
+use super::keep_cover::Fit;
 use crate::borrows::AdmitOfferHandler;
-use crate::parts::payments::{Destination, Inquiry, Offered, Payment};
-use crate::plan::{Cover, Outflow, Size, stake};
+use crate::parts::payments::{Destination, Offered, Payment};
+use crate::plan::{Cover, Outflow, Size};
 
-/// So often a payee's relay is asked about an offer, before that is rejected. That outlasts a
-/// failover and a lost site.
+/// So often an offer waits for credit, before it is rejected. That outlasts a failover and a lost site.
 const MOST_INQUIRIES: u32 = 20;
 
 pub(crate) enum Admitted {
     Hold(Lock),
-    /// Its payee's relay must allow it first.
-    IfAllowed(Box<Offered>),
+    /// Its payee's relay must grant this draw first. With none, this relay's own credit must come back.
+    Later(Box<Offered>, Option<Credit>),
+}
+
+/// What an offer may be a part of. One sale can take a whole purse, and goes as one payment.
+#[derive(Clone, Copy)]
+struct Whole {
+    sum: Amount,
+    on_trunk: Amount,
 }
 
 impl AdmitOfferHandler<'_> {
-    /// Gives the room that its payee lacks here, and the cover with the payment. `None` if the
-    /// payee's relay must be asked.
-    fn cover(&mut self, offer: &Offered) -> Result<Option<(Amount, Cover)>, Rejection> {
+    fn whole(&self, payer: PhoneId, offer: &Offered) -> Whole {
         let amount = offer.face.amount;
-        let outflows = match &offer.to {
-            Destination::Payee(relay, address) if *relay == self.settings.id => {
-                return self.keep_cover().allow_own(offer.face, &address.notice).map(Some);
+        let Destination::Purse(terms) = offer.to else { return Whole { sum: amount, on_trunk: amount } };
+        let notes = Vec::from_iter(self.payments.notes_in(payer, terms.purse).chain([amount]));
+        Whole { sum: notes.iter().sum(), on_trunk: Size::as_one(notes.into_iter()) }
+    }
+
+    /// The other relay that must have set coins aside. A note that is bound to an ended one follows its payee.
+    fn creditor(&self, offer: &Offered) -> Option<RelayId> {
+        let has_ended = |relay| self.settings.directory.status(relay).has_ended();
+        offer.payees_relay().filter(|&it| it != self.settings.id && !has_ended(it))
+    }
+
+    /// Whether the payee's relay would top a channel up for it. The room that a payee has does not
+    /// count, as another payment may take that.
+    fn is_within_settings(&self, offer: &Offered, whole: Whole) -> bool {
+        let most = match self.creditor(offer) {
+            Some(relay) => self.payments.most_for(relay).unwrap_or(Amount::MAX),
+            None => self.settings.max_room,
+        };
+        whole.sum <= most && (offer.address().is_some() || whole.on_trunk <= self.settings.most_on_trunk())
+    }
+
+    /// Whether this relay's own coins cover it.
+    fn fit(&mut self, offer: &Offered, whole: Whole) -> Fit {
+        let amount = offer.face.amount;
+        let [before, after] = match offer.to {
+            Destination::Payee(relay, _) if relay == self.settings.id => {
+                return self.keep_cover().fit(|it| Some(it.with_own(amount)).filter(Cover::is_covered));
             }
-            &Destination::Payee(relay, _) => {
-                [0, amount].map(|it| self.position().outflow(relay, it))
-            }
+            Destination::Payee(relay, _) => [0, amount].map(|it| self.position().outflow(relay, it)),
             Destination::Purse(_) => [0, amount].map(|it| self.position().outflow_in_notes(it)),
         };
-        let cover = self.keep_cover().cover();
-        let next = cover.with_payment(outflows).filter(|it| it.carries(amount));
-        if next.is_none_or(|it| it.is_tight()) {
-            self.liquidity.note_shortage(self.chain.height());
+        let as_one = Outflow { largest: whole.on_trunk.max(after.largest), ..after };
+        self.keep_cover().fit(|cover: Cover| {
+            cover.with_payment([before, as_one]).filter(|it| it.carries(whole.sum))?;
+            cover.with_payment([before, after])
+        })
+    }
+
+    pub fn ask_for_credit(&mut self, connection: ConnectionId, offer: &Offered, draw: Credit) {
+        if let Some(relay) = self.creditor(offer) {
+            self.keep_cover().ask(relay, (connection.0, offer.face.hash), draw);
         }
-        let next = next.ok_or(Rejection::RelayFunds)?;
-        let is_stated = |relay| {
-            let all = self.payments.held_for(relay) + self.payments.in_notes_bound_at(relay);
-            let statement = self.payments.statements().of(relay);
-            statement
-                .is_some_and(|it| amount <= it.largest && stake(amount, all + amount) <= it.intake)
-        };
-        let allowed = match (&offer.to, offer.inquiry) {
-            (Destination::Purse(terms), _)
-                if terms
-                    .binding
-                    .is_none_or(|it| it.relay == self.settings.id || is_stated(it.relay)) =>
-            {
-                Ok(())
-            }
-            (&Destination::Payee(to, _), _) if is_stated(to) => Ok(()),
-            (_, Inquiry::Answered(answer)) => answer,
-            (Destination::Payee(..), Inquiry::Asked(..MOST_INQUIRIES)) => return Ok(None),
-            _ => Err(Rejection::RelayFunds),
-        };
-        allowed.map(|()| Some((0, next)))
     }
 
     /// A record outlives what its payer knows of: its hold may lie in a close, or a peer may have yet to
     /// hear the outcome. So each close, and the ended payments, have room beside the open channel's.
     fn most_records_of(&self, payer: PhoneId) -> usize {
         (self.channels.closing(payer).count() + 2) * MAX_HOLDS
-    }
-
-    /// One sale can take a whole purse, and goes as one payment. So a note is judged as the payment
-    /// that its purse would then be.
-    fn check_purse(
-        &mut self,
-        payer: PhoneId,
-        terms: NoteTerms,
-        note: Amount,
-    ) -> Result<(), Rejection> {
-        let notes = Vec::from_iter(self.payments.notes_in(payer, terms.purse).chain([note]));
-        let (sum, on_trunk) = (notes.iter().sum::<Amount>(), Size::as_one(notes.into_iter()));
-        let statement = terms.binding.and_then(|it| self.payments.statements().of(it.relay));
-        let largest = statement.map_or(self.settings.max_room, |it| it.largest);
-        if sum > largest || on_trunk > self.settings.most_on_trunk() {
-            return Err(Rejection::Amount);
-        }
-        let [before, after] = [0, note].map(|it| self.position().outflow_in_notes(it));
-        let as_one = Outflow { largest: on_trunk.max(after.largest), ..after };
-        let cover = self.keep_cover().cover();
-        let is_carried = cover.carries(sum)
-            && cover.with_payment([before, as_one]).is_some()
-            && statement.is_none_or(|it| stake(on_trunk, sum) <= it.intake);
-        if !is_carried {
-            self.liquidity.note_shortage(self.chain.height());
-        }
-        is_carried.then_some(()).ok_or(Rejection::RelayFunds)
     }
 
     /// Its spend cannot be refused, so the room for that is judged now. A bound purse is locked
@@ -150,12 +136,26 @@ impl AdmitOfferHandler<'_> {
         ];
         checks.into_iter().try_for_each(|(passed, reason)| passed.then_some(()).ok_or(reason))?;
         let counted_in = self.limits().check_offer(payer, &offer)?;
-        if let Destination::Purse(terms) = offer.to {
-            self.check_purse(payer, terms, face.amount)?;
+        let (whole, creditor) = (self.whole(payer, &offer), self.creditor(&offer));
+        self.is_within_settings(&offer, whole).then_some(()).ok_or(Rejection::Amount)?;
+        let draw = Credit { largest: whole.on_trunk, ..Credit::payment(face.amount) };
+        let has_credit = creditor.is_none_or(|it| self.payments.credit_left(it).holds(draw));
+        if let Some(reason) = offer.inquiry.refusal.filter(|_| !has_credit) {
+            return Err(reason);
         }
-        let Some((room_lacking, cover)) = self.cover(&offer)? else {
-            return Ok(Admitted::IfAllowed(offer.into()));
+        let may_wait = offer.inquiry.times < MOST_INQUIRIES;
+        let cover = match self.fit(&offer, whole) {
+            Fit::Now(cover) if has_credit => cover,
+            Fit::Now(_) if may_wait => return Ok(Admitted::Later(offer.into(), Some(draw))),
+            Fit::Soon if may_wait => return Ok(Admitted::Later(offer.into(), None)),
+            _ => return Err(Rejection::RelayFunds),
         };
+        if cover.is_tight() {
+            self.liquidity.note_shortage(self.chain.height());
+        }
+        if let Some(relay) = creditor.filter(|_| is_note) {
+            self.payments.note_purse(relay, whole.on_trunk);
+        }
         offer.address().inspect(|&it| self.payments.addresses_mut().keep(face.hash, it.clone()));
         let payment =
             Payment::proposed(payer, channel, offer, self.payments.is_crowded(&payer), own);
@@ -166,8 +166,8 @@ impl AdmitOfferHandler<'_> {
             offered_by: Side::Guest,
         };
         self.payments.add(payment.counting_in(counted_in));
-        self.payments.set_room_lacking(&face.hash, room_lacking);
         self.keep_cover().promise(cover);
+        creditor.inspect(|&relay| self.keep_cover().report_if_low(relay));
         Ok(Admitted::Hold(hold))
     }
 }

@@ -39,7 +39,7 @@ impl BackNotesHandler<'_> {
                 self.sessions[&connection].tell(&ToPhone::BackingWaits(hashes[0]))
             }
             Some((Purse { name, bound_at: Some(relay), .. }, _)) => {
-                self.keep_cover().state_to(relay);
+                self.keep_cover().report_draws(relay);
                 self.peers.tell(relay, ToPeer::Reserve(hashes, name.expiry))
             }
             Some((purse, leaves)) => self.send_backing(purse, &leaves),

@@ -1,49 +1,60 @@
-//! Keeping what is saved for the relay's phones within its cover, whichever relay saves it.
+//! A relay says yes only against coins that are set aside: to its own payers, and to peers as credit.
 //!
-//! Each peer has a statement, within which it saves payments unasked, even while this relay is down.
-//! All statements together fit what is free. Beyond its own a peer asks first, as only
-//! this relay knows a payee and its room.
+//! Half of what is free is with the peers unasked, so the usual payment waits for no answer, even
+//! while this relay is down. A peer asks for more. An offer that needs idle credit has it recalled,
+//! and waits until the peers have given it back.
 
+use tallyfern_wire::credit::{Credit, Draws, Grant};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::MAX_AMOUNT;
-use tallyfern_wire::payment::{Face, Notice};
-use tallyfern_wire::peer::{Statement, ToPeer};
+use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::Rejection;
-use tallyfern_wire::{Amount, PhoneId, RelayId};
+use tallyfern_wire::{Amount, PaymentHash, PhoneId, RelayId};
 
 use crate::borrows::KeepCoverHandler;
 use crate::parts::loans::Headroom;
-use crate::parts::mail::summand;
-use crate::plan::{Cover, class_of, stake};
+use crate::parts::mail::{Grants, Mailboxes, summand};
+use crate::plan::{Cover, Inflow};
 
-/// While payees lack less than this part of what is free, none is looked up: each counts as having
-/// no room.
-const UNSEEN_PART: Amount = 64;
-
-struct Payee {
-    /// `None` if the notice does not open.
-    phone: Option<PhoneId>,
-    /// From one relay, with the payment that is being judged.
-    coming: Amount,
-    room: Amount,
-}
-
-impl Payee {
-    fn lack(&self, more: Amount) -> Amount {
-        self.coming.saturating_add(more).saturating_sub(self.room)
-    }
+/// Whether the coins allow something.
+pub(crate) enum Fit {
+    /// With the cover after it.
+    Now(Cover),
+    /// Once peers have given their idle credit back, which they have been asked to.
+    Soon,
+    Never,
 }
 
 impl KeepCoverHandler<'_> {
     /// Once a block.
     pub fn review_cover(&mut self) {
-        self.mail.forget_old_forecasts(self.chain.height());
-        self.mail.quotas_mut().forget_overdue(self.chain.height());
-        self.loans.take_changed().into_iter().for_each(|phone| self.recount_room(phone));
+        for phone in self.loans.take_changed() {
+            self.mail.place_room(phone, self.room_of(phone), self.settings.id);
+        }
         for relay in self.settings.other_relays() {
             self.peers.trunks_mut(relay).look_for_pins(self.channels, self.chain.height());
+            if self.is_gone(relay) {
+                self.mail.grants_mut().void(relay);
+            }
         }
         self.read_cover();
+    }
+
+    /// Once a block, after trunks have taken their coins.
+    pub fn review_credit(&mut self) {
+        self.read_cover();
+        for relay in self.settings.other_relays() {
+            self.tend_credit(relay);
+            let report = self.payments.take_report(relay);
+            report.inspect(|&it| self.peers.tell(relay, ToPeer::Draws(it.into())));
+        }
+    }
+
+    /// It saves nothing more, and what it has saved needs no letter.
+    fn is_gone(&self, relay: RelayId) -> bool {
+        let status = self.settings.directory.status(relay);
+        status == RelayStatus::Abandoned
+            || (status.has_ended() && self.peers.link_to(relay).is_none())
     }
 
     /// As it was last read, with all that has been promised since.
@@ -55,146 +66,229 @@ impl KeepCoverHandler<'_> {
         self.loans.headroom().unwrap_or_else(|| self.read_cover())
     }
 
-    /// For a payment or a letter that has its record. Peers must not go on saving, until the next
-    /// block, against money that has been taken.
+    /// For what has its record.
     pub fn promise(&mut self, cover: Cover) {
         let mut headroom = self.headroom();
         headroom.promise(cover);
         self.loans.set_headroom(headroom);
-        self.mail.set_intake(cover.quota(0));
         if headroom.is_stale() {
             self.read_cover();
         }
     }
 
-    /// For a notice that the relay had no letter for.
-    pub fn on_letter(&mut self, origin: RelayId, face: Face) {
-        let mail = self.mail.get((origin, face.hash)).filter(|_| origin != self.settings.id);
-        if let Some(stake) = mail.map(|it| it.stake) {
-            let amount = self.mail.quotas_mut().on_letter(origin, summand(face));
-            let cover = self.cover().with_letter(amount, stake);
-            self.promise(cover);
-        }
-    }
-
-    fn read_cover(&mut self) -> Headroom {
-        let mut cover = self.position().cover();
-        let count = |relay| {
-            let kept = self.position().kept_for_letters(relay);
-            let letters = self.position().letters_from(relay).min(cover.quota(kept)).max(kept);
-            cover.letters += letters - kept;
-            (relay, letters)
-        };
-        // Until the next reading, only the intakes are sure to fit beside each other.
-        for (relay, letters) in Vec::from_iter(self.settings.other_relays().map(count)) {
-            let intake = *class_of(cover.intake(letters)).start();
-            self.mail.quotas_mut().set(relay, letters.max(intake));
-        }
-        let headroom = Headroom::new(cover, self.loans.total());
+    /// Call it when a trunk may have taken coins.
+    pub fn read_cover(&mut self) -> Headroom {
+        let headroom = Headroom::new(self.position().cover(), self.loans.total());
         self.loans.set_headroom(headroom);
-        self.mail.set_intake(cover.quota(0));
-        self.settings.other_relays().for_each(|relay| self.state_to(relay));
         headroom
     }
 
-    /// The sums are rounded, so that few blocks change a statement.
-    pub fn state_to(&mut self, relay: RelayId) {
-        let intake = self.cover().intake(self.position().kept_for_letters(relay));
-        let notes = self.payments.in_notes_bound_at(relay).max(self.payments.largest_note());
-        let (intake, largest) = match self.settings.own_status() {
-            RelayStatus::Serving => (
-                *class_of(intake).start(),
-                self.settings.max_room.min(self.settings.most_on_trunk()),
-            ),
-            // Its phones collect at their next relays.
-            _ => (Amount::MAX, Amount::MAX),
-        };
-        let statement = Statement { intake, largest, notes: *class_of(notes).end() };
-        self.peers.state(relay, statement, self.chain.height());
+    /// `with` gives a cover with one more thing in it, if that is covered.
+    pub fn fit(&mut self, with: impl Fn(Cover) -> Option<Cover>) -> Fit {
+        let cover = self.cover();
+        with(cover).map_or_else(|| self.recall_for(|cover, _| with(cover).is_some()), Fit::Now)
     }
 
-    /// `held` is all that `origin` holds for this relay.
-    pub fn on_inquiry(
-        &mut self,
-        origin: RelayId,
-        asker: u64,
-        (face, notice): (Face, &Notice),
-        held: Amount,
-    ) {
-        let answer = if face.amount > self.settings.most_on_trunk() {
-            Err(Rejection::Amount)
-        } else {
-            let payee = self.payee(origin, face, notice);
-            let unseen = held.min(MAX_AMOUNT).saturating_sub(self.mail.tally_from(origin).amount);
-            let kept = self.position().kept_for_letters(origin);
-            let uncounted = unseen.saturating_sub(self.mail.quotas().awaited(origin).amount)
-                + (self.position().letters_from(origin) - kept);
-            let is_covered = self.cover().takes_letter(face.amount, (kept, uncounted));
-            let takes_no_coins = !is_covered
-                && payee.lack(0) == 0
-                && self.position().peer(origin).has_trunk_for_letter(face.amount);
-            if takes_no_coins && payee.lack(unseen) > 0 {
-                // Payments whose letters are yet to come may be for the same payee.
-                return;
+    /// `fits` is given the cover as it would be, and the peers whose credit would be back.
+    fn recall_for(&mut self, fits: impl Fn(Cover, &[RelayId]) -> bool) -> Fit {
+        let (mut cover, now_ms) = (self.cover(), self.context.now_ms);
+        let mut holders = Vec::new();
+        for relay in self.settings.other_relays() {
+            let inflow = self.position().inflow(relay);
+            let answers = self.peers.link_to(relay).is_some()
+                && !self.mail.grants().ignores_recalls(relay, now_ms);
+            if answers && inflow.has_idle_credit() {
+                cover = cover.with_inflow([inflow, inflow.recalled()]);
+                holders.push(relay);
             }
-            let answer = self.allow(origin, face, &payee, is_covered || takes_no_coins);
-            answer.inspect(|()| self.await_letter(origin, face.amount, is_covered))
+        }
+        if holders.is_empty() || !fits(cover, &holders) {
+            self.liquidity.note_shortage(self.chain.height());
+            return Fit::Never;
+        }
+        self.mail.grants_mut().hold_back(now_ms);
+        holders.into_iter().for_each(|relay| self.recall(relay, Credit::NONE));
+        Fit::Soon
+    }
+
+    /// Whether the coins and the peer's quota allow what `grow` makes of its inflow.
+    fn fit_inflow(&mut self, relay: RelayId, grow: impl Fn(Inflow) -> Inflow, cover: Cover) -> Fit {
+        let inflow = self.position().inflow(relay);
+        if cover.takes([inflow, grow(inflow)]) {
+            return Fit::Now(cover.with_inflow([inflow, grow(inflow)]));
+        }
+        self.recall_for(|recalled, holders| {
+            let inflow = if holders.contains(&relay) { inflow.recalled() } else { inflow };
+            Cover { wanted: cover.wanted, ..recalled }.takes([inflow, grow(inflow)])
+        })
+    }
+
+    /// Every change of a peer's credit, or of a letter's cover, goes through here.
+    fn change<T>(&mut self, relay: RelayId, change: impl FnOnce(&mut Mailboxes) -> T) -> T {
+        let (cover, before) = (self.cover(), self.position().inflow(relay));
+        let result = change(self.mail);
+        self.promise(cover.with_inflow([before, self.position().inflow(relay)]));
+        result
+    }
+
+    fn change_grants<T>(&mut self, relay: RelayId, change: impl FnOnce(&mut Grants) -> T) -> T {
+        self.change(relay, |mail| change(mail.grants_mut()))
+    }
+
+    /// Each link begins with the totals of both directions.
+    pub fn on_linked(&mut self, relay: RelayId) {
+        self.tell_grant(relay, None);
+        self.report_draws(relay);
+    }
+
+    pub fn report_draws(&mut self, relay: RelayId) {
+        self.payments.forget_report(relay);
+        self.report_if_low(relay);
+    }
+
+    pub fn report_if_low(&mut self, relay: RelayId) {
+        let report = self.payments.take_urgent_report(relay);
+        report.inspect(|&it| self.peers.tell(relay, ToPeer::Draws(it.into())));
+    }
+
+    pub fn on_grant(&mut self, relay: RelayId, grant: Grant) {
+        self.payments.on_grant(relay, grant);
+        self.report_if_low(relay);
+    }
+
+    pub fn on_draws(&mut self, relay: RelayId, draws: Draws) {
+        if self.is_gone(relay) {
+            return;
+        }
+        let is_answer = self.mail.grants().is_awaiting_recall(relay);
+        let unkept = self.change_grants(relay, |it| it.on_draws(relay, draws));
+        let more = self.affordable(relay, unkept);
+        self.change_grants(relay, |it| it.keep(relay, more));
+        // What an answer to a recall calls for waits for the next block, or the exchange might not end.
+        match is_answer {
+            true => {}
+            false if more != unkept => self.recall(relay, Credit::NONE),
+            false => self.tend_credit(relay),
+        }
+    }
+
+    /// As much of `more` as the coins and the peer's quota allow.
+    fn affordable(&mut self, relay: RelayId, more: Credit) -> Credit {
+        self.cover().affordable(self.position().inflow(relay), more)
+    }
+
+    /// Brings the peer's idle credit back near its share.
+    fn tend_credit(&mut self, relay: RelayId) {
+        let (grants, now_ms) = (self.mail.grants(), self.context.now_ms);
+        if !grants.has_reported(relay) || self.peers.link_to(relay).is_none() || self.is_gone(relay) {
+            return;
+        }
+        let (account, has_just_asked) = (grants.of(relay), grants.has_just_asked(relay, now_ms));
+        let (share, idle) = (self.share_of(relay), account.idle());
+        let unasked = if idle.is_well_under(share) { share.minus(idle) } else { Credit::NONE };
+        let more = self.affordable(relay, unasked.with(account.overdraft()));
+        if more != Credit::NONE {
+            self.change_grants(relay, |it| it.grant(relay, more));
+            self.tell_grant(relay, None);
+        }
+        let account = self.mail.grants().of(relay);
+        let ample = Credit { sum: share.sum / 4, count: share.count / 4, largest: share.largest / 4 };
+        if !has_just_asked && !account.drawn().with(share).plus(ample).holds(account.kept()) {
+            self.recall(relay, share);
+        }
+    }
+
+    /// What the peer is to have unasked.
+    fn share_of(&mut self, relay: RelayId) -> Credit {
+        let status = |relay| self.settings.directory.status(relay);
+        let withdrawal = self.settings.withdrawal().and_then(|it| self.utxos.worth_of(&it.coin));
+        let is_wanted_here = self.mail.grants().is_held_back(self.context.now_ms) || withdrawal.is_some();
+        if is_wanted_here || status(relay).has_ended() || status(self.settings.id).has_ended() {
+            return Credit::NONE;
+        }
+        self.cover().share(self.position().inflow(relay), self.most())
+    }
+
+    /// No top-up gives more than `max_room`, and the room that a payee has may go to another payment.
+    fn most(&self) -> Amount {
+        self.settings.max_room.min(self.settings.most_on_trunk())
+    }
+
+    fn recall(&mut self, relay: RelayId, to: Credit) {
+        if self.mail.grants_mut().begin_recall(relay, self.context.now_ms) {
+            self.tell_grant(relay, Some(to));
+        }
+    }
+
+    fn tell_grant(&mut self, relay: RelayId, recall_to: Option<Credit>) {
+        let grant = Grant { totals: self.mail.grants().of(relay).totals(), most: self.most(), recall_to };
+        self.peers.tell(relay, ToPeer::Grant(grant.into()));
+    }
+
+    pub fn ask(&mut self, relay: RelayId, (asker, hash): (u64, PaymentHash), draw: Credit) {
+        self.payments.note_ask(relay, draw);
+        self.peers.tell(relay, ToPeer::Ask(asker, hash, draw));
+    }
+
+    /// For an offer that is beyond the peer's credit. With no answer, the peer asks again.
+    pub fn on_ask(&mut self, relay: RelayId, (asker, hash): (u64, PaymentHash), draw: Credit) {
+        if draw.sum > self.most() {
+            return self.peers.tell(relay, ToPeer::Allowed(asker, hash, Err(Rejection::Amount)));
+        }
+        let draw = draw.at_most(Credit::payment(MAX_AMOUNT));
+        let cover = self.cover();
+        let answer = match self.fit_inflow(relay, |it| it.with_draw(draw), cover) {
+            Fit::Soon => return,
+            Fit::Now(_) if !self.is_gone(relay) => {
+                let (kept, now_ms) = (self.mail.grants().of(relay).kept(), self.context.now_ms);
+                self.change_grants(relay, |it| {
+                    it.grant(relay, kept.with(draw).minus(kept));
+                    it.on_asked(relay, draw, now_ms);
+                });
+                self.tell_grant(relay, None);
+                Ok(())
+            }
+            _ => Err(Rejection::RelayFunds),
         };
-        self.peers.tell(origin, ToPeer::Allowed(asker, face.hash, answer));
+        self.peers.tell(relay, ToPeer::Allowed(asker, hash, answer));
     }
 
-    fn await_letter(&mut self, origin: RelayId, amount: Amount, is_covered: bool) {
-        let stake = if is_covered { stake(amount, amount) } else { 0 };
-        let cover = self.cover().with_letter(amount, stake);
-        self.mail.quotas_mut().on_allowed(origin, (amount, stake), self.chain.height());
-        if is_covered {
-            let quota = self.position().letters_from(origin).max(self.mail.quotas().of(origin));
-            self.mail.quotas_mut().set(origin, quota);
-        }
-        self.promise(cover);
+    /// For [`Self::on_letter`].
+    pub fn before_letter(&mut self, origin: RelayId) -> (Cover, Inflow) {
+        (self.cover(), self.position().inflow(origin))
     }
 
-    /// For a payment between two of the relay's phones. Gives the room that its payee lacks for it,
-    /// and the cover with that.
-    pub fn allow_own(&mut self, face: Face, notice: &Notice) -> Result<(Amount, Cover), Rejection> {
-        let (cover, amount) = (self.cover(), face.amount);
-        let is_unseen =
-            amount <= self.settings.max_room && cover.room + amount <= cover.free() / UNSEEN_PART;
-        if let Some(next) = cover.with_room(amount).filter(|_| is_unseen) {
-            return Ok((amount, next));
+    /// For a letter that has just been posted, as covered if its notice has claimed a draw.
+    pub fn on_letter(&mut self, (origin, hash): (RelayId, PaymentHash), (cover, before): (Cover, Inflow)) {
+        let Some(mail) = self.mail.get((origin, hash)) else { return };
+        let (amount, has_draw) = (summand(mail.letter.face), mail.is_covered());
+        if origin == self.settings.id {
+            if !has_draw {
+                // It was saved before its payee was known to be here, and cannot be refused.
+                self.mail.set_covered((origin, hash), true);
+                self.promise(cover.with_own(amount));
+            }
+            return;
         }
-        let payee = self.payee(self.settings.id, face, notice);
-        let lack = amount.min(payee.lack(0));
-        let next = cover.with_room(lack);
-        self.allow(self.settings.id, face, &payee, next.is_some())?;
-        if next.is_some_and(|it| it.is_tight()) {
-            self.liquidity.note_shortage(self.chain.height());
-        }
-        Ok((lack, next.unwrap_or(cover)))
+        let is_kept = has_draw && self.mail.grants_mut().draw(origin, amount);
+        self.mail.set_covered((origin, hash), is_kept);
+        self.promise(cover.with_inflow([before, self.position().inflow(origin)]));
+        self.cover_letter((origin, hash));
     }
 
-    fn payee(&mut self, origin: RelayId, face: Face, notice: &Notice) -> Payee {
-        let phone = notice.open_for(&self.settings.link_keys, face).map(|(phone, _)| phone);
-        let others = phone.map(|it| self.mail.coming((origin, it), face.hash, self.chain.height()));
-        let coming = others.unwrap_or(0).saturating_add(face.amount);
-        Payee { phone, coming, room: phone.map_or(0, |it| self.room_of(it)) }
-    }
-
-    fn allow(
-        &mut self,
-        origin: RelayId,
-        face: Face,
-        payee: &Payee,
-        is_covered: bool,
-    ) -> Result<(), Rejection> {
-        if payee.lack(0) > 0 && face.amount > self.settings.max_room {
-            return Err(Rejection::Amount);
-        } else if !is_covered {
-            self.liquidity.note_shortage(self.chain.height());
-            return Err(Rejection::RelayFunds);
+    /// Tells whether coins are set aside for the letter, as they must be for a ticket. If none are,
+    /// it takes some that are free.
+    pub fn cover_letter(&mut self, name @ (origin, _): (RelayId, PaymentHash)) -> bool {
+        let lacking = self.mail.get(name).filter(|it| it.is_waiting() && !it.is_covered());
+        let Some(mail) = lacking.filter(|_| origin != self.settings.id) else { return true };
+        let letter = Credit::payment(summand(mail.letter.face));
+        // What is wanted is for letters like this one.
+        let cover = Cover { wanted: 0, ..self.cover() };
+        let fits = matches!(self.fit_inflow(origin, |it| it.with_letter(letter), cover), Fit::Now(_));
+        if fits {
+            self.change(origin, |mail| mail.set_covered(name, true));
         }
-        payee.phone.inspect(|&it| self.mail.expect((origin, it), face, self.chain.height()));
-        Ok(())
+        fits
     }
 
     /// For the letters that wait. A top-up counts from the block in which it takes the relay's coins.
@@ -208,21 +302,5 @@ impl KeepCoverHandler<'_> {
             .iter()
             .filter(|_| !self.mail.is_revealed(record.channel.terms().tag(), state));
         state.balances.host + claims.map(|it| it.amount).sum::<Amount>()
-    }
-
-    /// After a top-up the relay has less, and must not keep that money a second time.
-    fn recount_room(&mut self, phone: PhoneId) {
-        let waiting = self.mail.of(phone).filter(|it| it.is_waiting());
-        let (own, peers): (Vec<_>, Vec<_>) = (waiting.map(|it| (it.origin, it.letter.face)))
-            .partition(|(origin, _)| *origin == self.settings.id);
-        let mut room = self.room_of(phone);
-        for (_, Face { hash, amount, .. }) in own {
-            self.payments.set_room_lacking(&hash, amount.saturating_sub(room));
-            room = room.saturating_sub(amount);
-        }
-        // Whichever of these takes that room brings as much back on its trunk.
-        for (origin, Face { hash, amount, .. }) in peers {
-            self.mail.restake((origin, hash), amount.saturating_sub(room));
-        }
     }
 }

@@ -14,8 +14,8 @@ use tallyfern_wire::{Amount, PaymentHash, PhoneId, Tag};
 use super::{Account, Books};
 use crate::parts::amends::Amends;
 use crate::parts::channels::{ChannelRecord, Phase};
-use crate::parts::mail::{Mail, Mailboxes, summand};
-use crate::parts::payments::{Payment, Payments, Statements};
+use crate::parts::mail::{Grants, Mail, Mailboxes, summand};
+use crate::parts::payments::{Payment, Payments};
 use crate::parts::utxos::{FEE_COIN, OwnCoin};
 use crate::parts::withdrawals::{most_to_withdraw, to_keep};
 use crate::plan::Duties;
@@ -115,12 +115,13 @@ impl Stocktaking {
         status: RelayStatus,
     ) -> Result<Duties, LoadError> {
         let due = &mut self.books.holdings.due_from_payments;
-        let (mut held, mut notes) = (BTreeMap::<_, Amount>::new(), 0);
+        let (mut held, mut notes, mut count) = (BTreeMap::<_, Amount>::new(), 0, 0);
         for entry in read_all::<PaymentHash, Payment>(state, Prefix::Payments) {
             let (_, payment) = entry?;
             *due -= Money::from(payment.uncleared);
             notes += u64::from(payment.unspent_note().is_some());
             if payment.outcome().is_none() {
+                count += 1;
                 *held.entry(payment.payee_relay).or_default() += payment.face.amount;
             }
         }
@@ -130,13 +131,16 @@ impl Stocktaking {
             *due -= Money::from(mail.uncleared);
             *letters.entry(mail.origin).or_default() += Tally::one(summand(mail.letter.face));
         }
-        let statements = Statements::load(state)?;
+        let grants = Grants::load(state)?;
         let loans = read_all::<PhoneId, Amount>(state, Prefix::Loans);
         Ok(Duties {
             status,
             held: held.into_values().collect(),
             notes,
-            letters: letters.into_values().chain(statements.notes(self.books.height)).collect(),
+            count,
+            letters: letters.into_values().chain(grants.all().filter_map(|it| it.duty())).collect(),
+            // The relay recalls it for a withdrawal.
+            idle_credit: 0,
             lent: loans.map(|entry| entry.map(|(_, loan)| loan)).sum::<Result<_, _>>()?,
         })
     }

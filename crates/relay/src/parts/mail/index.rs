@@ -1,7 +1,5 @@
 //! The stored indexes of the letters.
 
-use std::cmp::Reverse;
-
 use tallyfern_admin::Tally;
 use tallyfern_replica::StateView;
 use tallyfern_wire::deadlines::Margins;
@@ -9,9 +7,8 @@ use tallyfern_wire::limits::MAX_MAILBOX;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::{Amount, Height, PhoneId, RelayId};
 
-use super::{LetterKey, Mail};
+use super::{LetterKey, Mail, Owed};
 use crate::invariants::{Broken, holds};
-use crate::plan::{class_of, largest_in};
 use crate::store::{Calendar, Indexer, Lists, LoadError, PagedTable, Prefix, Sums, stored};
 
 /// A letter's expiry, key and origin.
@@ -21,10 +18,10 @@ pub(super) struct MailIndex {
     by_payee: Lists<PhoneId, Place>,
     by_expiry: Calendar,
     by_origin: Sums<RelayId>,
-    by_stake: Sums<Reverse<Amount>>,
+    owed: Owed,
 }
 
-stored!(MailIndex: by_payee, by_expiry, by_origin, by_stake);
+stored!(MailIndex: by_payee, by_expiry, by_origin, owed);
 
 impl MailIndex {
     pub fn open(
@@ -32,14 +29,16 @@ impl MailIndex {
         table: &mut PagedTable<LetterKey, Mail>,
         indexer: &Indexer,
     ) -> Result<Self, LoadError> {
+        let (owed, is_new) = Owed::open(state)?;
         let mut index = Self {
             by_payee: Lists::open(state, Prefix::MailByPayee)?,
             by_expiry: Calendar::open(state, Prefix::MailByExpiry)?,
             by_origin: Sums::load(state, Prefix::MailSums)?,
-            by_stake: Sums::load(state, Prefix::MailStakes)?,
+            owed,
         };
-        // 0.7.0 counted the letters, and did not add them up.
-        if index.by_origin().any(|sum| sum.amount == 0) {
+        // 0.7.0 counted the letters, and did not add them up. 0.9.0 did not add up those that wait.
+        if is_new || index.by_origin().any(|sum| sum.amount == 0) {
+            index.owed.clear();
             index.by_origin.clear();
             indexer.start_over(Prefix::Mail);
         }
@@ -52,20 +51,15 @@ impl MailIndex {
         self.by_payee.set(mail.payee, place_of(mail.origin, face), is_in);
         self.by_expiry.set(face, is_in);
         self.by_origin.set(mail.origin, summand(face), is_in);
-        self.set_stake(mail.stake, is_in);
+        self.owed.set(mail, is_in);
     }
 
-    pub fn set_stake(&mut self, stake: Amount, is_in: bool) {
-        stake_entry(stake).inspect(|&(class, _)| self.by_stake.set(class, stake, is_in));
+    pub fn owed(&self) -> &Owed {
+        &self.owed
     }
 
-    pub fn stakes(&self) -> impl Iterator<Item = Amount> {
-        self.by_stake.range(..).map(largest_in)
-    }
-
-    pub fn check_stakes(&self, all: Vec<Amount>) -> Result<(), Broken> {
-        let entries = all.into_iter().filter_map(stake_entry).collect();
-        holds(self.by_stake.are_of(entries), "the letters' stakes add up")
+    pub fn owed_mut(&mut self) -> &mut Owed {
+        &mut self.owed
     }
 
     pub fn by_payee(&self) -> &Lists<PhoneId, Place> {
@@ -78,10 +72,6 @@ impl MailIndex {
 
     pub fn by_origin(&self) -> impl Iterator<Item = Tally> {
         self.by_origin.iter().map(|(_, sum)| sum)
-    }
-
-    pub fn tally_from(&self, origin: RelayId) -> Tally {
-        self.by_origin.get(origin)
     }
 
     pub fn len(&self) -> usize {
@@ -133,10 +123,6 @@ impl MailIndex {
             (0..sum.count).for_each(|_| self.by_origin.set(origin, 0, true));
         }
     }
-}
-
-fn stake_entry(stake: Amount) -> Option<(Reverse<Amount>, Amount)> {
-    (stake > 0).then(|| (Reverse(*class_of(stake).start()), stake))
 }
 
 fn place_of(origin: RelayId, face: Face) -> Place {

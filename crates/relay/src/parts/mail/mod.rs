@@ -1,12 +1,11 @@
 //! Every phone's mailbox. A letter's record changes only through the steps here.
 
-mod forecasts;
+mod grants;
 mod index;
 mod names;
-mod quotas;
+mod owed;
 mod record;
 mod refunded;
-mod stakes;
 mod totals;
 
 use std::ops::RangeBounds;
@@ -16,16 +15,16 @@ use tallyfern_channel::State;
 use tallyfern_replica::StateView;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::deadlines::Margins;
-use tallyfern_wire::limits::{MAX_AMOUNT, MAX_MAILBOX};
+use tallyfern_wire::limits::MAX_MAILBOX;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RelayId, Tag};
 
-use self::forecasts::Forecasts;
+pub(crate) use self::grants::Grants;
 pub(crate) use self::index::summand;
 use self::index::{MailIndex, filed_face};
 pub(crate) use self::names::{LetterName, Mailbox};
-use self::quotas::Quotas;
+use self::owed::{Owed, Placed};
 pub(crate) use self::record::{LetterRank, Mail, Upstream, last_chance};
 use self::refunded::RefundedLetters;
 use crate::effects::Due;
@@ -46,14 +45,12 @@ pub(crate) struct Mailboxes {
     set_aside: Table<(RelayId, PaymentHash), Mail>,
     refunded: RefundedLetters,
     leftovers: Leftovers,
-    forecasts: Forecasts,
     totals: totals::Totals,
-    quotas: Quotas,
-    /// The most that one more letter's stake could have when the cover was last read.
-    intake: Amount,
+    grants: Grants,
+    placed: Placed,
 }
 
-stored!(Mailboxes: table, index, namesakes, set_aside, refunded, quotas);
+stored!(Mailboxes: table, index, namesakes, set_aside, refunded, grants, placed);
 
 impl Mailboxes {
     pub fn load(
@@ -67,9 +64,6 @@ impl Mailboxes {
         let survey = Survey { active, last_relay: index.last_origin() };
         let namesakes = PagedTable::open(state, Prefix::Namesakes)?.often_unused()?;
         let (set_aside, refunded) = (Self::load_set_aside(state)?, RefundedLetters::load(state)?);
-        let (leftovers, forecasts, intake) =
-            (Leftovers::default(), Forecasts::default(), MAX_AMOUNT);
-        let quotas = Quotas::load(state)?;
         Ok((
             Self {
                 table,
@@ -77,11 +71,10 @@ impl Mailboxes {
                 namesakes,
                 set_aside,
                 refunded,
-                leftovers,
-                forecasts,
+                leftovers: Leftovers::default(),
                 totals: totals::Totals::default(),
-                quotas,
-                intake,
+                grants: Grants::load(state)?,
+                placed: Placed::load(state)?,
             },
             survey,
         ))
@@ -106,16 +99,12 @@ impl Mailboxes {
         self.index.by_origin()
     }
 
-    pub fn tally_from(&self, origin: RelayId) -> Tally {
-        self.index.tally_from(origin)
+    pub fn grants(&self) -> &Grants {
+        &self.grants
     }
 
-    pub fn quotas(&self) -> &Quotas {
-        &self.quotas
-    }
-
-    pub fn quotas_mut(&mut self) -> &mut Quotas {
-        &mut self.quotas
+    pub fn grants_mut(&mut self) -> &mut Grants {
+        &mut self.grants
     }
 
     /// By their keys, each with its key.
@@ -180,7 +169,6 @@ impl Mailboxes {
     pub fn post(&mut self, mut mail: Mail, seed: &Secret) {
         self.enter(&mut mail, seed);
         self.index.set(&mail, true);
-        self.forecasts.set((mail.origin, mail.payee), mail.letter.face, true);
         self.totals.set(&mail, true);
         self.table.insert(mail.key(), mail);
     }
@@ -216,13 +204,11 @@ impl Mailboxes {
     /// Gives the letter if its preimage is news. A hold needs no settling, and so is let go.
     pub fn reveal(&mut self, payee: PhoneId, preimage: Preimage) -> Option<&Mail> {
         let key = self.get((payee, preimage.hash())).filter(|it| it.preimage.is_none())?.key();
-        let mail = self.table.edit(&key)?;
-        self.totals.set(mail, false);
-        (mail.preimage, mail.payee_done) = (Some(preimage), false);
-        mail.upstream.take_if(|it| *it == Upstream::Hold);
-        self.index.set_stake(std::mem::take(&mut mail.stake), false);
-        self.forecasts.set((mail.origin, mail.payee), mail.letter.face, false);
-        Some(mail)
+        self.totals.set(self.table.get(&key)?, false);
+        Some(self.change_owed(key, |mail| {
+            (mail.preimage, mail.payee_done) = (Some(preimage), false);
+            mail.upstream.take_if(|it| *it == Upstream::Hold);
+        }))
     }
 
     /// Gives the letter if the verdict is its first.
@@ -241,9 +227,7 @@ impl Mailboxes {
     /// Gives the letter unless its payee has revealed and awaits the verdict.
     pub fn dismiss(&mut self, name: impl LetterName) -> Option<&Mail> {
         let key = self.get(name).filter(|it| it.is_waiting() || it.verdict.is_some())?.key();
-        let mail = self.edit(key);
-        mail.payee_done = true;
-        Some(mail)
+        Some(self.change_owed(key, |mail| mail.payee_done = true))
     }
 
     pub fn set_owes_decline(&mut self, name: impl LetterName, owes: bool) {
@@ -291,8 +275,19 @@ impl Mailboxes {
         self.leftovers.add(mail.letter.face.hash, std::mem::take(&mut mail.uncleared));
         self.index.set(&mail, false);
         mail.preimage.is_none().then(|| self.totals.set(&mail, false));
-        self.forecasts.set((mail.origin, mail.payee), mail.letter.face, false);
+        mail.is_waiting().then(|| self.placed.on_letter_gone(&mail));
         Some(mail)
+    }
+
+    /// For a change to whether the letter waits, or is covered.
+    fn change_owed(&mut self, key: LetterKey, change: impl FnOnce(&mut Mail)) -> &Mail {
+        let mail = self.table.edit(&key).expect("the caller has seen the letter");
+        let was_waiting = mail.is_waiting();
+        self.index.owed_mut().set(mail, false);
+        change(mail);
+        self.index.owed_mut().set(mail, true);
+        (was_waiting && !mail.is_waiting()).then(|| self.placed.on_letter_gone(mail));
+        mail
     }
 
     fn edit(&mut self, name: impl LetterName) -> &mut Mail {
@@ -309,10 +304,10 @@ impl Mailboxes {
     }
 
     pub fn check(&self) -> Result<(), Broken> {
-        let (mut letters, mut stakes) = (Vec::new(), Vec::new());
+        let (mut letters, mut owed) = (Vec::new(), Vec::new());
         self.table.check(|&key, mail| {
             let hash = mail.letter.face.hash;
-            stakes.push(mail.stake);
+            owed.extend(Owed::sums(mail));
             letters.push((mail.payee, mail.origin, filed_face(mail)));
             self.check_name(key, mail)?;
             holds(mail.preimage.is_none_or(|it| it.hash() == hash), "a letter's preimage fits")?;
@@ -321,7 +316,8 @@ impl Mailboxes {
                 "a revealed letter has let its hold go",
             )
         })?;
-        self.index.check_stakes(stakes)?;
+        self.index.owed().check(owed)?;
+        self.grants.check()?;
         self.index.check(letters)
     }
 

@@ -7,8 +7,9 @@ use tallyfern_wire::peer::Marks;
 use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RelayId, Tag, upgrade};
 
-use super::LetterKey;
+use super::{LetterKey, summand};
 use crate::effects::Due;
+use crate::plan::{SMALL, Size};
 use crate::timing::REVEAL_BLOCKS;
 
 /// The last height at which a claim lock for this payment leaves its payee time to reveal.
@@ -42,12 +43,15 @@ pub(crate) struct Mail {
     /// 0.7.0 marked a ticket's letter here, which then only has to be released again too.
     #[serde(with = "upgrade::added")]
     pub is_note: bool,
-    /// What the relay keeps for its cap and its room, if it is a large one from a peer.
+    /// What 0.9.0 kept for it, if it is a large one from a peer.
     #[serde(with = "upgrade::added_since_0_7")]
-    pub stake: Amount,
+    stake: Amount,
     /// Its key, if that is not its hash.
     #[serde(with = "upgrade::added_since_0_7")]
     pub(super) alias: Option<LetterKey>,
+    /// Whether coins are set aside for it. `None` in a letter of an earlier release.
+    #[serde(with = "upgrade::added_since_0_9")]
+    pub(super) has_coins: Option<bool>,
 }
 
 /// The order in which letters are shown: crowded ones last, and then nearest expiry first.
@@ -78,11 +82,18 @@ impl Mail {
             is_note: false,
             stake: 0,
             alias: None,
+            has_coins: Some(marks.has_draw),
         }
     }
 
     pub fn key(&self) -> LetterKey {
         self.alias.unwrap_or(LetterKey(self.letter.face.hash))
+    }
+
+    /// Earlier releases kept coins for every small letter, and for no large one that was beyond them.
+    pub fn is_covered(&self) -> bool {
+        let is_small = || Size::bare(summand(self.letter.face)).cap <= SMALL.cap;
+        self.has_coins.unwrap_or_else(|| self.stake > 0 || is_small())
     }
 
     /// Whether it was declined or withdrawn, and no claim rests on it.

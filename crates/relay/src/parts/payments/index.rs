@@ -23,6 +23,7 @@ enum Sum {
     Undecided(RelayId),
     /// Those that a small trunk would not carry, largest first. Unspent notes have no relay.
     OfSize(Option<RelayId>, Reverse<Amount>),
+    /// Up to 0.9.0.
     RoomLacking(RelayId),
     /// By the relay of their one payee.
     BoundNotes(RelayId),
@@ -37,7 +38,6 @@ pub(super) struct Entry {
     is_undecided: bool,
     is_unspent_note: bool,
     bound_at: Option<RelayId>,
-    room_lacking: Amount,
 }
 
 impl Entry {
@@ -49,7 +49,6 @@ impl Entry {
             is_undecided: payment.outcome().is_none(),
             is_unspent_note: payment.unspent_note().is_some(),
             bound_at: payment.unspent_note().and_then(|it| it.binding).map(|it| it.relay),
-            room_lacking: payment.room_lacking,
         }
     }
 
@@ -61,9 +60,7 @@ impl Entry {
         let is_large = self.is_undecided && Size::bare(amount).cap > SMALL.cap;
         let sums =
             sums.chain(is_large.then(|| Sum::OfSize(to, Reverse(*class_of(amount).start()))));
-        let lack = (self.is_undecided && self.room_lacking > 0)
-            .then_some((Sum::RoomLacking(self.relay), self.room_lacking));
-        sums.chain(self.bound_at.map(Sum::BoundNotes)).map(move |sum| (sum, amount)).chain(lack)
+        sums.chain(self.bound_at.map(Sum::BoundNotes)).map(move |sum| (sum, amount))
     }
 }
 
@@ -89,6 +86,7 @@ impl PaymentIndex {
             index.expiries.clear_sums();
             indexer.start_over(Prefix::Payments);
         }
+        index.sums.retain(|it| !matches!(it, Sum::RoomLacking(_)));
         Ok(index)
     }
 
@@ -140,6 +138,10 @@ impl PaymentIndex {
         self.sums.get(Sum::Undecided(relay)).amount
     }
 
+    pub fn count_for(&self, relay: RelayId) -> u64 {
+        self.sums.get(Sum::Undecided(relay)).count
+    }
+
     pub fn mean_held_for(&self, relay: RelayId) -> Amount {
         let held = self.sums.get(Sum::Undecided(relay));
         held.amount / held.count.max(1)
@@ -160,12 +162,8 @@ impl PaymentIndex {
         over.map(|it| it.amount).sum()
     }
 
-    pub fn room_lacking_at(&self, relay: RelayId) -> Tally {
-        self.sums.get(Sum::RoomLacking(relay))
-    }
-
-    pub fn in_notes_bound_at(&self, relay: RelayId) -> Amount {
-        self.sums.get(Sum::BoundNotes(relay)).amount
+    pub fn notes_bound_at(&self, relay: RelayId) -> Tally {
+        self.sums.get(Sum::BoundNotes(relay))
     }
 
     /// The highest that a payment names.

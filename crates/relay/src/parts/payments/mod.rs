@@ -1,6 +1,7 @@
 //! Every payment of this relay's phones. A record changes only through the steps here (R1).
 
 mod addresses;
+mod credits;
 mod deliveries;
 mod doubts;
 mod expiries;
@@ -8,7 +9,6 @@ mod index;
 mod offered;
 mod record;
 mod spending;
-mod statements;
 mod totals;
 
 use std::collections::BTreeSet;
@@ -24,6 +24,7 @@ use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RefundToken
 
 pub(crate) use self::addresses::Address;
 use self::addresses::Addresses;
+use self::credits::Credits;
 use self::deliveries::Deliveries;
 use self::doubts::Doubts;
 use self::index::{Entry, PaymentIndex};
@@ -31,7 +32,6 @@ pub(crate) use self::offered::{Destination, Inquiry, Offered};
 use self::record::NoteState;
 pub(crate) use self::record::{Payment, PaymentStatus};
 use self::spending::Spendings;
-pub(crate) use self::statements::Statements;
 use self::totals::{Summand, Totals};
 use crate::effects::Due;
 use crate::invariants::{Broken, holds};
@@ -49,14 +49,14 @@ pub(crate) struct Payments {
     addresses: Addresses,
     doubts: Doubts,
     deliveries: Deliveries,
-    statements: Statements,
+    credits: Credits,
     spendings: Spendings,
     leftovers: Leftovers,
     /// A new leader has none, and its phones ask again.
     wanted_promises: BTreeSet<PaymentHash>,
 }
 
-stored!(Payments: table, index, addresses, doubts, deliveries, statements, spendings);
+stored!(Payments: table, index, addresses, doubts, deliveries, credits, spendings);
 
 impl Payments {
     pub fn load(
@@ -85,7 +85,7 @@ impl Payments {
             addresses,
             doubts,
             deliveries,
-            statements: Statements::load(state)?,
+            credits: Credits::load(state)?,
             spendings: Spendings::open(state)?,
             leftovers,
             wanted_promises,
@@ -165,6 +165,10 @@ impl Payments {
         self.index.held_for(relay)
     }
 
+    pub fn count_for(&self, relay: RelayId) -> u64 {
+        self.index.count_for(relay)
+    }
+
     pub fn mean_held_for(&self, relay: RelayId) -> Amount {
         self.index.mean_held_for(relay)
     }
@@ -182,30 +186,8 @@ impl Payments {
         self.index.held_over(relay, amount)
     }
 
-    pub fn in_notes_bound_at(&self, relay: RelayId) -> Amount {
-        self.index.in_notes_bound_at(relay)
-    }
-
-    pub fn room_lacking_at(&self, own: RelayId) -> Tally {
-        self.index.room_lacking_at(own)
-    }
-
-    pub fn set_room_lacking(&mut self, hash: &PaymentHash, lack: Amount) {
-        if self.get(hash).is_some_and(|it| it.room_lacking != lack) {
-            self.change(hash, |it| it.room_lacking = lack);
-        }
-    }
-
     pub fn spendings(&self) -> &Spendings {
         &self.spendings
-    }
-
-    pub fn statements(&self) -> &Statements {
-        &self.statements
-    }
-
-    pub fn statements_mut(&mut self) -> &mut Statements {
-        &mut self.statements
     }
 
     /// What must be repaid to `relay`, and is on no trunk yet (R3).
@@ -305,8 +287,13 @@ impl Payments {
     pub fn redirect(&mut self, hash: &PaymentHash, to: RelayId, notice: Box<Notice>) -> &Payment {
         self.change(hash, |it| {
             it.was_taken_before = it.was_taken();
-            (it.payee_relay, it.notice, it.room_lacking) = (to, Some(notice), it.face.amount)
+            (it.payee_relay, it.notice, it.has_no_draw) = (to, Some(notice), true)
         })
+    }
+
+    /// For a bound note that has just been given its notice.
+    pub fn keep_draw(&mut self, hash: &PaymentHash) {
+        self.change(hash, |it| it.has_no_draw = false);
     }
 
     /// For a payment that is held. One between two of this relay's phones takes no trunk.
@@ -470,7 +457,12 @@ impl Payments {
             .edit(hash)
             .expect("the caller has seen the payment, or a lock that keeps it");
         let (before, entry) = (Summand::of(payment), Entry::of(payment));
+        // Nobody has heard of a proposal, so its draw can serve the next.
+        let draw = payment.draws_on().filter(|_| !payment.is_proposed());
         change(payment);
+        if let Some(relay) = draw.filter(|&it| payment.draws_on() != Some(it)) {
+            self.credits.end(relay, payment.face.amount);
+        }
         self.index.replace(Some(entry), Some(Entry::of(payment)));
         if Summand::of(payment) != before {
             self.totals.remove(before);

@@ -17,12 +17,12 @@ pub(crate) struct Offered {
     pub inquiry: Inquiry,
 }
 
-/// Whether the payee's relay can take a payment that is beyond its statement.
-#[derive(Clone, Copy)]
-pub(crate) enum Inquiry {
-    /// So many times.
-    Asked(u32),
-    Answered(Result<(), Rejection>),
+/// How an offer has waited for credit: its payee's relay's, or this relay's own to come back.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Inquiry {
+    pub times: u32,
+    /// The payee's relay has said no.
+    pub refusal: Option<Rejection>,
 }
 
 pub(crate) enum Destination {
@@ -54,7 +54,7 @@ impl From<Offer> for Offered {
     fn from(offer: Offer) -> Self {
         let Offer { face, fee, release_hash, payee_relay, notice, spare, bucket, label } = offer;
         let to = Destination::Payee(payee_relay, Address { bucket, notice, spare, key: None });
-        Self { face, fee, release_hash, label, to, inquiry: Inquiry::Asked(0) }
+        Self { face, fee, release_hash, label, to, inquiry: Inquiry::default() }
     }
 }
 
@@ -66,7 +66,7 @@ impl From<NoteOffer> for Offered {
             release_hash,
             label,
             to: Destination::Purse(terms),
-            inquiry: Inquiry::Asked(0),
+            inquiry: Inquiry::default(),
         }
     }
 }

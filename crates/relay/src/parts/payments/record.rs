@@ -57,15 +57,17 @@ pub(crate) struct Payment {
     /// When the relay first signed a promise for it.
     #[serde(with = "upgrade::added")]
     pub(super) promised_at: Option<Height>,
-    /// What its payee lacks for it, if that is at this relay.
     #[serde(with = "upgrade::added_since_0_7")]
-    pub(super) room_lacking: Amount,
+    _room_lacking: upgrade::DroppedSince09<Amount>,
     /// The hour in which it counts towards its payer's limit for a day.
     #[serde(with = "upgrade::added_since_0_8")]
     pub(super) counted_in: Option<Hour>,
     /// A relay took a notice of it before its last notice was made.
     #[serde(with = "upgrade::added_since_0_9")]
     pub(super) was_taken_before: bool,
+    /// It was saved before its payee's relay was known, so that has set nothing aside for it.
+    #[serde(with = "upgrade::added_since_0_9")]
+    pub(super) has_no_draw: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -120,9 +122,10 @@ impl Payment {
             uncleared: 0,
             is_declined: false,
             promised_at: None,
-            room_lacking: 0,
+            _room_lacking: <_>::default(),
             counted_in: None,
             was_taken_before: false,
+            has_no_draw: false,
         }
     }
 
@@ -175,13 +178,18 @@ impl Payment {
         !self.is_note() && (self.was_taken_before || self.notice.is_none() || self.is_promised())
     }
 
+    /// The relay whose credit it draws on, until that has answered its notice.
+    pub(super) fn draws_on(&self) -> Option<RelayId> {
+        (self.notice.is_some() && !self.has_no_draw).then_some(self.payee_relay)
+    }
+
     pub fn marks(&self) -> Marks {
         Marks {
             crowded: self.crowded,
             is_note: self.is_note(),
             was_taken: self.was_taken(),
             backed_at: self.promised_at.filter(|_| self.is_note()),
-            draw: 0,
+            has_draw: !self.has_no_draw,
         }
     }
 

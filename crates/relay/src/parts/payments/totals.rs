@@ -1,9 +1,11 @@
 //! Indexes of the payments that are under way. A new leader makes them from their records.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use tallyfern_admin::Tally;
+use tallyfern_wire::credit::Credit;
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::{Height, PaymentHash, RelayId};
+use tallyfern_wire::{Amount, Height, PaymentHash, RelayId};
 
 use super::record::Payment;
 use crate::store::Groups;
@@ -17,6 +19,9 @@ pub(super) struct Totals {
     /// Those that no trunk has taken yet.
     pub debts: Groups<RelayId, PaymentHash>,
     pub lockless: Groups<RelayId, PaymentHash>,
+    /// By the relay that they draw on, and then smallest first.
+    draws: BTreeSet<(RelayId, Amount, PaymentHash)>,
+    draw_sums: BTreeMap<RelayId, Tally>,
 }
 
 /// What one payment adds to the totals.
@@ -28,6 +33,7 @@ pub(super) struct Summand {
     is_sighted: bool,
     is_unplaced_debt: bool,
     is_lockless: bool,
+    is_draw: bool,
 }
 
 impl Summand {
@@ -39,6 +45,7 @@ impl Summand {
             is_sighted: payment.sighted_at().is_some(),
             is_unplaced_debt: payment.is_debt() && payment.trunk.is_none(),
             is_lockless: payment.is_forwarded_without_lock(),
+            is_draw: payment.draws_on().is_some(),
         }
     }
 }
@@ -49,6 +56,15 @@ impl Totals {
         self.sighted.extend(share.is_sighted.then_some(face.hash));
         self.debts.set(relay, face.hash, share.is_unplaced_debt);
         self.lockless.set(relay, face.hash, share.is_lockless);
+        if share.is_draw && self.draws.insert((relay, face.amount, face.hash)) {
+            *self.draw_sums.entry(relay).or_default() += Tally::one(face.amount);
+        }
+    }
+
+    pub fn draws_on(&self, relay: RelayId) -> Credit {
+        let Some(&Tally { count, amount }) = self.draw_sums.get(&relay) else { return Credit::NONE };
+        let largest = self.draws.range(..=(relay, Amount::MAX, PaymentHash([0xff; 32]))).next_back();
+        Credit { sum: amount, count, largest: largest.map_or(0, |it| it.1) }
     }
 
     pub fn remove(&mut self, Summand { face, relay, .. }: Summand) {
@@ -56,5 +72,10 @@ impl Totals {
         self.sighted.remove(&face.hash);
         self.debts.set(relay, face.hash, false);
         self.lockless.set(relay, face.hash, false);
+        if self.draws.remove(&(relay, face.amount, face.hash)) {
+            let sum = self.draw_sums.entry(relay).or_default();
+            *sum -= Tally::one(face.amount);
+            (sum.count == 0).then(|| self.draw_sums.remove(&relay));
+        }
     }
 }

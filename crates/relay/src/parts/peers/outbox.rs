@@ -4,8 +4,9 @@
 //! outbox is as durable as the records, and is rebuilt from them.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use tallyfern_wire::forwarding::Bucket;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::{Height, PaymentHash};
 
@@ -26,6 +27,8 @@ pub(crate) enum Errand {
 pub(crate) struct Outbox {
     waiting: BTreeSet<(Errand, Height, PaymentHash)>,
     sent: BTreeMap<(Errand, PaymentHash), Sent>,
+    /// The notices that have met a full mailbox. No queue is empty.
+    put_off: BTreeMap<Bucket, VecDeque<PaymentHash>>,
 }
 
 struct Sent {
@@ -66,6 +69,25 @@ impl Outbox {
                 sent.remove();
             }
         }
+    }
+
+    pub fn put_off(&mut self, bucket: Bucket, hash: PaymentHash) {
+        self.put_off.entry(bucket).or_default().push_back(hash);
+    }
+
+    pub fn has_put_off(&self) -> bool {
+        !self.put_off.is_empty()
+    }
+
+    pub fn put_off_buckets(&self) -> Vec<Bucket> {
+        self.put_off.keys().copied().collect()
+    }
+
+    pub fn take_put_off(&mut self, bucket: Bucket) -> Option<PaymentHash> {
+        let queue = self.put_off.get_mut(&bucket)?;
+        let hash = queue.pop_front();
+        queue.is_empty().then(|| self.put_off.remove(&bucket));
+        hash
     }
 
     pub fn is_all_sent(&self) -> bool {

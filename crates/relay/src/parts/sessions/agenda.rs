@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_channel::{Channel, Violation, require};
 use tallyfern_wire::channel::{Changes, Presigned, Repayment, Side, Step};
+use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::limits::MAX_BATCH;
 use tallyfern_wire::phone::{Rejection, ToPhone, Verdict};
 use tallyfern_wire::{Amount, PaymentHash, RelayId, RevocationHash, StateNumber, Tag};
@@ -70,8 +71,13 @@ impl Agenda {
 
     /// The payee's relay, while the offer waits for its answer.
     pub fn inquired_of(&self, hash: &PaymentHash) -> Option<RelayId> {
-        let Destination::Payee(relay, _) = self.inquiries.get(hash)?.to else { return None };
-        Some(relay)
+        self.inquiries.get(hash)?.payees_relay()
+    }
+
+    /// The amounts of the notes of this purse that wait.
+    pub fn waiting_notes(&self, purse: VerifyKey) -> impl Iterator<Item = Amount> {
+        let is_in = move |it: &&Offered| matches!(it.to, Destination::Purse(it) if it.purse == purse);
+        self.inquiries.values().filter(is_in).map(|it| it.face.amount)
     }
 
     pub fn take_offers(&mut self, count: usize) -> Vec<Offered> {
@@ -79,14 +85,14 @@ impl Agenda {
     }
 
     pub fn on_allowed(&mut self, by: RelayId, hash: &PaymentHash, answer: Result<(), Rejection>) {
-        let inquiry = Inquiry::Answered(answer.map_err(|reason| match reason {
+        let refusal = answer.err().map(|reason| match reason {
             Rejection::Amount => reason,
             _ => Rejection::RelayFunds,
-        }));
-        let is_its =
-            |_: &_, it: &mut Offered| matches!(it.to, Destination::Payee(to, _) if to == by);
-        let answered = self.inquiries.extract_if(hash..=hash, is_its);
-        self.offers.extend(answered.map(|(_, it)| Offered { inquiry, ..it }));
+        });
+        let answered = self.inquiries.extract_if(hash..=hash, |_, it| it.payees_relay() == Some(by));
+        self.offers.extend(
+            answered.map(|(_, it)| Offered { inquiry: Inquiry { refusal, ..it.inquiry }, ..it }),
+        );
     }
 
     pub fn set_presigned(&mut self, presigned: Option<Box<Presigned>>) {
@@ -225,9 +231,7 @@ impl Session {
     }
 
     pub fn await_answer(&mut self, mut offer: Offered, now_ms: u64, effects: &mut Effects) {
-        if let Inquiry::Asked(times) = &mut offer.inquiry {
-            *times += 1;
-        }
+        offer.inquiry.times += 1;
         self.agenda.inquiries.insert(offer.face.hash, offer);
         let at_ms = *self.agenda.inquire_at_ms.get_or_insert(now_ms + INQUIRY_MS);
         effects.is_due(at_ms, Timer::Session(self.connection));

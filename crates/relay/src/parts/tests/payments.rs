@@ -1,5 +1,5 @@
 use tallyfern_wire::backup::Receipt;
-use tallyfern_wire::peer::Statement;
+use tallyfern_wire::credit::{Credit, Grant, Totals};
 use tallyfern_wire::phone::{Ending, Rejection, Verdict};
 use tallyfern_wire::{Preimage, Tag};
 
@@ -14,8 +14,8 @@ const CHANNEL: Tag = Tag([1; 16]);
 fn holding_one() -> Parts {
     let mut parts = parts();
     parts.utxos.add(coin(1), 10_000_000, None);
-    let statement = Statement { intake: 1_000_000, largest: 1_000_000, notes: 0 };
-    parts.payments.statements_mut().keep(PEER, statement, 0);
+    let totals = Totals { granted: Credit::payment(1_000_000), ended: Credit::NONE };
+    parts.payments.on_grant(PEER, Grant { totals, most: 1_000_000, recall_to: None });
     parts.admit_offer().admit(phone(1), CHANNEL, offer(1), 1000).unwrap();
     parts.decide_payment().on_hold_irrevocable(face(1).hash);
     parts

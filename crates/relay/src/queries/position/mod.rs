@@ -4,14 +4,15 @@
 mod trunks;
 
 use bitcoin::TxIn;
+use tallyfern_admin::Tally;
 use tallyfern_channel::Channel;
-use tallyfern_wire::limits::MAX_AMOUNT;
+use tallyfern_wire::credit::Credit;
 use tallyfern_wire::{Amount, RelayId, Tag};
 
 use crate::borrows::PositionQuery;
 use crate::parts::channels::ChannelRecord;
 use crate::parts::peers::{Trunk, in_flight_cap};
-use crate::plan::{ALWAYS_ON_TRUNKS, Cover, Duties, Outflow, Size};
+use crate::plan::{ALWAYS_ON_TRUNKS, Cover, Duties, Inflow, Outflow, Size};
 
 impl PositionQuery<'_> {
     /// It reads every trunk. For a single payment, take the `Headroom`.
@@ -22,20 +23,33 @@ impl PositionQuery<'_> {
         // A relay with still less has trunks with few of its peers.
         let means = all - sum(&|_| ALWAYS_ON_TRUNKS).min(all / 2);
         let coins = self.utxos.funds() + sum(&|it| self.own_in_closes(it));
-        let lacking = self.payments.room_lacking_at(self.settings.id);
-        Cover {
+        let (own, inflows) = (self.settings.id, Vec::from_iter(peers().map(|it| self.inflow(it))));
+        let letters = [true, false].map(|is_covered| self.mail.waiting_from(own, is_covered));
+        let Credit { sum: amount, count, .. } =
+            letters.into_iter().fold(self.payments.unanswered_to(own), Credit::with);
+        let mut cover = Cover {
             means,
             coins: coins.saturating_sub(sum(&|it| self.staked(it))),
             for_trunks: sum(&|it| self.outflow(it, 0).cost()) + self.outflow_in_notes(0).cost(),
-            room: lacking.amount,
-            letters: sum(&|it| self.kept_for_letters(it)),
-            // No money is kept for a letter that all of it could not deliver.
-            largest_stake: (self.mail.stakes().find(|&it| it <= means).unwrap_or(0))
-                .max(self.mail.quotas().largest_awaited_stake()),
-            roomless: lacking.count + sum(&|it| self.mail.tally_from(it).count),
+            own: Tally { count, amount },
+            firm: inflows.iter().map(Inflow::firm).sum(),
+            whole: inflows.iter().map(Inflow::whole).sum(),
+            placed: self.mail.placed(),
+            wanted: 0,
             phones: self.loans.count(),
             peers: peers().count() as u64,
+        };
+        for (relay, inflow) in peers().zip(inflows.into_iter().map(Inflow::recalled)) {
+            let with_all = inflow.with_letter(self.mail.waiting_from(relay, false));
+            let most = Cover { whole: cover.firm, ..cover }.quota_left(inflow);
+            cover.wanted += most.min(with_all.firm().amount - inflow.firm().amount);
         }
+        cover
+    }
+
+    pub fn inflow(&self, relay: RelayId) -> Inflow {
+        let (letters, account) = (self.mail.waiting_from(relay, true), self.mail.grants().of(relay));
+        Inflow { letters, credit: account.kept(), drawn: account.drawn() }
     }
 
     /// With one `more` payment.
@@ -69,27 +83,17 @@ impl PositionQuery<'_> {
         Outflow::with_no_trunk(held + more, largest.max(more))
     }
 
-    /// With those that are on their way, and the peer's notes that this relay's phones may have accepted.
-    pub fn letters_from(&self, relay: RelayId) -> Amount {
-        let notes = self.payments.statements().notes_of(relay, self.chain.height());
-        let all =
-            [self.mail.tally_from(relay).amount, self.mail.quotas().awaited(relay).amount, notes];
-        all.into_iter().fold(0, Amount::saturating_add).min(MAX_AMOUNT)
-    }
-
-    pub fn kept_for_letters(&self, relay: RelayId) -> Amount {
-        self.letters_from(relay).min(self.mail.quotas().of(relay))
-    }
-
     /// What a withdrawal must leave in coins. It is more than the cover needs.
     pub fn duties(&self) -> Duties {
         let relays = self.settings.directory.relays.iter();
-        let notes = self.payments.statements().notes(self.chain.height());
+        let (draws, cover) = (self.mail.grants().all().filter_map(|it| it.duty()), self.cover());
         Duties {
             status: self.settings.own_status(),
-            held: relays.map(|relay| self.payments.held_for(relay.id)).collect(),
+            held: relays.clone().map(|relay| self.payments.held_for(relay.id)).collect(),
             notes: self.payments.in_notes().count,
-            letters: self.mail.by_origin().chain(notes).collect(),
+            count: relays.clone().map(|relay| self.payments.count_for(relay.id)).sum(),
+            letters: self.mail.by_origin().chain(draws).collect(),
+            idle_credit: cover.set_aside() - cover.needed(),
             lent: self.loans.total(),
         }
     }

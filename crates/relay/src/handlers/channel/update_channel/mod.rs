@@ -9,7 +9,7 @@ use tallyfern_channel::{Completed, Violation};
 use tallyfern_wire::channel::{Changes, ClaimEnd, Step};
 use tallyfern_wire::limits::{MAX_BATCH, MAX_HOLDS};
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::peer::ToPeer;
+use tallyfern_wire::credit::Credit;
 use tallyfern_wire::phone::{Offer, Rejection, ToPhone};
 use tallyfern_wire::{Amount, ConnectionId, RelayId, StateNumber, Tag, codec};
 
@@ -20,6 +20,7 @@ use crate::parts::pace::LAST;
 use crate::parts::payments::{Destination, Offered};
 use crate::parts::sessions::Splice;
 use crate::parts::signatures::Counterparty;
+use crate::plan::Size;
 
 impl UpdateChannelHandler<'_> {
     pub fn on_offer(&mut self, connection: ConnectionId, offer: Offer) -> Result<(), Violation> {
@@ -185,7 +186,7 @@ impl UpdateChannelHandler<'_> {
                 false => Err(Rejection::TooManyHolds),
             };
             match admitted {
-                Ok(Admitted::IfAllowed(offer)) => self.inquire(connection, *offer),
+                Ok(Admitted::Later(offer, draw)) => self.inquire(connection, *offer, draw),
                 Ok(Admitted::Hold(hold)) => {
                     funds -= hold.amount;
                     changes.added.push(hold);
@@ -214,11 +215,14 @@ impl UpdateChannelHandler<'_> {
         }
     }
 
-    fn inquire(&mut self, connection: ConnectionId, offer: Offered) {
-        if let Destination::Payee(relay, address) = &offer.to {
-            let (notice, held) = (address.notice.clone().into(), self.payments.held_for(*relay));
-            let inquiry = ToPeer::Allow { asker: connection.0, face: offer.face, notice, held };
-            self.peers.tell(*relay, inquiry);
+    fn inquire(&mut self, connection: ConnectionId, offer: Offered, draw: Option<Credit>) {
+        if let Some(mut draw) = draw {
+            if let Destination::Purse(terms) = offer.to {
+                // Those that wait ahead of it will be in the same sale.
+                let ahead = self.sessions[&connection].agenda().waiting_notes(terms.purse);
+                draw.largest = Size::as_one(ahead.chain([draw.largest]));
+            }
+            self.admit_offer().ask_for_credit(connection, &offer, draw);
         }
         self.sessions[&connection].await_answer(offer, self.context.now_ms, self.effects);
     }

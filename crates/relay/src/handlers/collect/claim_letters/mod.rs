@@ -201,7 +201,7 @@ impl ClaimLettersHandler<'_> {
         let channel = self.sessions[&connection].tag().and_then(|tag| self.channels.open(&tag));
         if let Some(channel) = channel.filter(|_| amount <= self.settings.max_room) {
             let (phone, room) = (self.sessions[&connection].phone(), channel.state().balances.host);
-            let all = self.room().room_for_letters(phone, room).min(self.settings.max_room);
+            let all = self.room().room_for_letters(phone, room).0.min(self.settings.max_room);
             for lack in [amount, all].map(|it| it.saturating_sub(room)) {
                 self.liquidity.note_top_up(lack, self.utxos, self.chain.height());
             }

@@ -14,6 +14,8 @@ use crate::timing::{RELEASE_OVERDUE_MS, RELEASE_RETRY_MS};
 /// what they do not owe: for a top-up, and for a trunk, over which they haggle.
 const TOP_UP_PART: Amount = 2;
 const TRUNK_PART: Amount = 8;
+/// A peer has at least so many times the credit that it grants unasked.
+const CREDITS_IN_SPARE: Amount = 3;
 
 impl ClaimLettersHandler<'_> {
     pub(super) fn tend_sales(&mut self, connection: ConnectionId) {
@@ -84,11 +86,12 @@ impl ClaimLettersHandler<'_> {
             origin != self.settings.id
                 && (on_trunk > self.settings.most_on_trunk() || stake(on_trunk, 0) > funds)
         };
+        let spare = self.room().spare_for_a_sale();
         if amount > room {
-            return amount > self.settings.max_room || exceeds(self.mail.intake() / TOP_UP_PART);
+            return amount > self.settings.max_room || exceeds(spare / TOP_UP_PART);
         }
-        let stated = self.payments.statements().of(origin).map_or(0, |it| it.intake);
-        session.letters().has_failed(sale) && exceeds(stated.min(self.mail.intake()) / TRUNK_PART)
+        let its_spare = CREDITS_IN_SPARE.saturating_mul(self.payments.credit_left(origin).sum);
+        session.letters().has_failed(sale) && exceeds(its_spare.min(spare) / TRUNK_PART)
     }
 
     fn unlock_note(&mut self, connection: ConnectionId, Face { hash, expiry, .. }: Face) {

@@ -112,23 +112,26 @@ impl KeepMailboxHandler<'_> {
         notice: (&Notice, Option<Secret>),
         marks: Marks,
     ) {
-        let taken = match self.mail.get((origin, face.hash)).map(|it| it.letter.face) {
-            Some(known) => known == face,
+        let answer = match self.mail.get((origin, face.hash)).map(|it| it.letter.face) {
+            Some(known) if known != face => ToPeer::NoticeRefused,
+            Some(_) => ToPeer::NoticeTaken,
             // Its payer's relay will refund it at its next block.
-            None if self.chain.height() > self.settings.margins().cutoff(face.expiry) => true,
-            None => self.post(origin, face, notice, marks).is_some(),
+            None if self.chain.height() > self.settings.margins().cutoff(face.expiry) => {
+                ToPeer::NoticeTaken
+            }
+            None => self.post(origin, face, notice, marks).unwrap_or(ToPeer::NoticeRefused),
         };
-        let answer = if taken { ToPeer::NoticeTaken } else { ToPeer::NoticeRefused };
         self.peers.tell(origin, answer(face.hash));
     }
 
+    /// Gives the answer, unless that is a refusal.
     fn post(
         &mut self,
         origin: RelayId,
         face: Face,
         (notice, key): (&Notice, Option<Secret>),
         marks: Marks,
-    ) -> Option<()> {
+    ) -> Option<fn(PaymentHash) -> ToPeer> {
         let latest = self.chain.height() + 2 * deadlines::MAX_EXPIRY_BLOCKS;
         ((1..=MAX_AMOUNT).contains(&face.amount) && face.expiry <= latest).then_some(())?;
         let (payee, letter) = match key {
@@ -137,24 +140,23 @@ impl KeepMailboxHandler<'_> {
         };
         self.members.has(&payee).then_some(())?;
         self.may_have_mail(payee, origin, &face.hash).then_some(())?;
-        self.could_fit(&payee, origin, face).then_some(())?;
+        (marks.was_taken || self.could_fit(&payee, origin, face)).then_some(())?;
         if let Some(barrier) = self.limits().check_letter(payee, face.amount, marks) {
             let cause = SetbackCause::Barred(barrier);
             self.gauges.setbacks_mut().note_payment(payee, face, cause, self.chain.height());
             return None;
         }
         let mail = Mail::new(payee, origin, letter, marks);
-        self.mail.has_room_for(&mail).then_some(())?;
-        self.mail.post(mail, &self.settings.seed);
-        if origin != self.settings.id {
-            self.mail.restake((origin, face.hash), face.amount);
+        if !self.mail.has_room_for(&mail) {
+            return Some(ToPeer::NoticeLater);
         }
+        self.mail.post(mail, &self.settings.seed);
         self.line_up(payee, face.hash);
         if let Some(connection) = self.sessions.connection_of(&payee) {
             let is_open = |hash| self.mail.get((payee, hash)).is_some_and(Mail::is_open);
             self.gauges.on_letter((connection, face.hash), is_open, self.context.now_ms);
         }
-        Some(())
+        Some(ToPeer::NoticeTaken)
     }
 
     fn may_have_mail(&self, payee: PhoneId, origin: RelayId, hash: &PaymentHash) -> bool {

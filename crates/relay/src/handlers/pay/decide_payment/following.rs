@@ -70,8 +70,10 @@ impl DecidePaymentHandler<'_> {
     pub fn address_note(&mut self, hash: PaymentHash, address: &NoteAddress) {
         let (&NoteAddress { relay, spare, bucket, .. }, notice) = (address, address.whole_notice());
         let sent = Box::new(notice.clone());
+        let is_bound = self.payments.get(&hash).and_then(|it| it.unspent_note()?.binding).is_some();
         self.payments.spend_note(hash, Address { bucket: (bucket, 0), notice, spare, key: None });
         self.send_notice(hash, relay, sent);
+        is_bound.then(|| self.payments.keep_draw(&hash));
         self.follow_payee(hash);
     }
 

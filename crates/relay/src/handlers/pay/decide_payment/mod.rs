@@ -1,6 +1,7 @@
 //! The payer's side. One replicated record decides each payment (R1).
 
 mod following;
+mod later;
 mod promises;
 
 use tallyfern_admin::SetbackCause;
@@ -118,6 +119,7 @@ impl DecidePaymentHandler<'_> {
             // The payee has moved away and back, and this answers a letter that was withdrawn.
             _ if self.peers.outbox(relay).has(payment.notice_errand(), payment.face) => {}
             PaymentStatus::Held if taken => {
+                self.follow_taken_notice(relay, &hash);
                 self.payments.on_notice_taken(&hash);
                 self.pin_if_wanted(hash);
             }
