@@ -92,6 +92,8 @@ pub struct Settings {
     /// A letter goes into a blank draft only so long before its cutoff. The relay backs the lock a
     /// round trip sooner than it would sign any other, and must then close if the phone stays away.
     pub blank_lead_blocks: Height,
+    /// With so many letters a mailbox is full.
+    pub max_mailbox: usize,
     /// Blank drafts end once blank locks, drafted or signed, hold this part of the funds.
     pub blank_part: Amount,
     /// How many payments stay in memory once they are stored. As much mail does, and half as many
@@ -126,6 +128,7 @@ impl Settings {
             max_daily_loss: None,
             renew_after_blocks: DEFAULT_RENEW_AFTER_BLOCKS,
             blank_lead_blocks: BLANK_LEAD_BLOCKS,
+            max_mailbox: tallyfern_wire::limits::MAX_MAILBOX,
             blank_part: BLANK_PART,
             resident_records: RESIDENT_RECORDS,
         }

@@ -87,6 +87,8 @@ pub struct Shape {
     pub renew_after_blocks: Option<u32>,
     /// In place of their six hours.
     pub blank_lead_blocks: Option<Height>,
+    /// In place of their 100,000 letters.
+    pub max_mailbox: Option<usize>,
     pub block_ms: u64,
     pub block_txs: u32,
     pub penalty_window: u16,
@@ -120,6 +122,7 @@ impl Default for Shape {
             tower_quotas: Quotas::UNLIMITED,
             renew_after_blocks: None,
             blank_lead_blocks: None,
+            max_mailbox: None,
             block_ms: 2000,
             block_txs: 2000,
             penalty_window: 24,

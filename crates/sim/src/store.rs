@@ -15,7 +15,9 @@ use tallyfern_wire::channel::Step;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::payment::{Face, Letter, Notice};
 use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, RelayId, ReleaseHash, StateNumber, Tag, codec};
+use tallyfern_wire::{
+    Amount, Height, PaymentHash, PhoneId, RelayId, ReleaseHash, StateNumber, Tag, codec,
+};
 
 #[derive(Clone)]
 pub struct PhoneStore {

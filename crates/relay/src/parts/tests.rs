@@ -1,4 +1,5 @@
 mod channels;
+mod credit;
 mod layers;
 mod payments;
 mod phones;

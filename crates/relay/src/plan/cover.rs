@@ -103,7 +103,8 @@ impl Cover {
     fn with_peers(&self, inflows: Tally) -> Amount {
         let top_ups = self.own.count.saturating_add(inflows.count).min(self.phones);
         let room = with_fee(self.own.amount).saturating_add(inflows.amount);
-        room.saturating_sub(self.placed).saturating_add(self.for_trunks + top_ups * USUAL_TOP_UP_FEE)
+        room.saturating_sub(self.placed)
+            .saturating_add(self.for_trunks + top_ups * USUAL_TOP_UP_FEE)
     }
 
     fn usable(&self) -> Amount {
@@ -152,7 +153,8 @@ impl Cover {
     }
 
     pub fn takes(self, change @ [before, _]: [Inflow; 2]) -> bool {
-        self.with_inflow(change).set_aside().saturating_sub(self.set_aside()) <= self.quota_left(before)
+        self.with_inflow(change).set_aside().saturating_sub(self.set_aside())
+            <= self.quota_left(before)
     }
 
     /// As much of `more` credit as the relay may grant a peer that has `inflow`.
@@ -164,7 +166,8 @@ impl Cover {
         let least = Credit { sum: more.sum.min(1), ..more };
         let fitting = [least, Credit { largest: 0, ..least }].into_iter().find(takes);
         fitting.map_or(Credit::NONE, |it| {
-            let cost = self.with_inflow([inflow, inflow.with_credit(it)]).set_aside() - self.set_aside();
+            let cost =
+                self.with_inflow([inflow, inflow.with_credit(it)]).set_aside() - self.set_aside();
             Credit { sum: more.sum.min(it.sum + self.quota_left(inflow) - cost), ..it }
         })
     }

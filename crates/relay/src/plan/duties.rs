@@ -36,7 +36,10 @@ impl Duties {
             RelayStatus::Abandoned => 0,
             // Its phones collect at their next relays, and a trunk may open and close for each.
             RelayStatus::Retired => self.for_trunks().saturating_add(self.count * TOP_UP_FEE),
-            _ => self.for_trunks().saturating_add(self.for_letters()).saturating_add(self.idle_credit),
+            _ => self
+                .for_trunks()
+                .saturating_add(self.for_letters())
+                .saturating_add(self.idle_credit),
         }
     }
 

@@ -58,7 +58,10 @@ impl Inflow {
 /// Room for all, whether or not their payees have some: a close, a restore or another payment can
 /// take that away. The count is of the top-ups' fees.
 fn cost(payments: Credit) -> Tally {
-    Tally { count: payments.count.min(MAX_AMOUNT), amount: payments.sum.min(MAX_AMOUNT) + cap(payments) }
+    Tally {
+        count: payments.count.min(MAX_AMOUNT),
+        amount: payments.sum.min(MAX_AMOUNT) + cap(payments),
+    }
 }
 
 pub(super) fn cap(payments: Credit) -> Amount {

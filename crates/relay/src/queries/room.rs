@@ -144,8 +144,10 @@ impl RoomQuery<'_> {
             // The extra must not put the top-up out of reach.
             let wanted = wanted.min((room + self.utxos.most_for_top_up()).max(smallest));
             let wanted = wanted.min(self.settings.max_room);
-            return ((smallest..=wanted).contains(&wanted.min(most)) && wanted > room && self.utxos.can_spare(wanted - room))
-                .then_some(wanted);
+            return ((smallest..=wanted).contains(&wanted.min(most))
+                && wanted > room
+                && self.utxos.can_spare(wanted - room))
+            .then_some(wanted);
         }
         let is_idle =
             self.chain.height() >= record.signed_at + IDLE_ROOM_BLOCKS && room >= record.first_room;
@@ -168,9 +170,11 @@ impl RoomQuery<'_> {
         let waiting = self.mail.of(phone).filter(|mail| mail.is_waiting() && mail.claim.is_none());
         let (covered, rest): (Vec<_>, Vec<_>) =
             waiting.partition(|it| it.is_covered() || it.origin == self.settings.id);
-        let covered = covered.iter().map(|it| it.letter.face.amount).fold(0, Amount::saturating_add);
+        let covered =
+            covered.iter().map(|it| it.letter.face.amount).fold(0, Amount::saturating_add);
         let rest = rest.iter().map(|it| (it.origin, it.letter.face.amount));
-        let rest = Vec::from_iter(rest.filter(|&(_, amount)| Size::bare(amount).cap <= cover.means));
+        let rest =
+            Vec::from_iter(rest.filter(|&(_, amount)| Size::bare(amount).cap <= cover.means));
         let cap = stake(self.largest_with_no_trunk(&rest), 0);
         let most = covered.max(room).saturating_add(cover.unpromised());
         let with_cap = most.saturating_sub(cap).max(room);

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 
 use tallyfern_relay::FEE_RESERVE;
 use tallyfern_wallet::Event;
+use tallyfern_wire::chain::is_commitment;
 use tallyfern_wire::channel::Side;
+use tallyfern_wire::deadlines::is_final;
 use tallyfern_wire::{Amount, PaymentHash, PhoneId};
 
 use crate::store::{RelayStore, StoredChannel};
@@ -106,7 +108,8 @@ impl World {
     /// What the relay needs and what it has, if that is less. A trunk's cap is twice its largest payment.
     fn shortfall(&self, relay: u16, owed: &Owed) -> Option<(Amount, Amount)> {
         let store = &self.env.relay_stores[usize::from(relay)];
-        let (cap, coins) = (2 * owed.largest_from_a_peer, store.coins_worth().saturating_sub(FEE_RESERVE));
+        let (cap, coins) =
+            (2 * owed.largest_from_a_peer, store.coins_worth().saturating_sub(FEE_RESERVE));
         (owed.by_payee.values().sum::<Amount>() + cap > coins).then_some(())?;
         let channels = Vec::from_iter(store.kept_channels());
         let lack = |(&payee, &amount): (&usize, &Amount)| {
@@ -114,15 +117,18 @@ impl World {
             amount.saturating_sub(room_of(id, &channels, store))
         };
         let needed = owed.by_payee.iter().map(lack).sum::<Amount>() + cap;
-        let trunks = channels.iter().filter(|it| it.peer().is_some() && !self.is_paid_out(it, store));
+        let trunks =
+            channels.iter().filter(|it| it.peer().is_some() && !self.is_paid_out(it, store));
         let has = coins + trunks.map(own_side).sum::<Amount>();
         (needed > has).then_some((needed, has))
     }
 
-    /// Whether the relay has read a close as friends, and has that money among its coins.
+    /// Whether the relay has the money of a close as friends among its coins, or has had it.
     fn is_paid_out(&self, trunk: &StoredChannel, store: &RelayStore) -> bool {
-        self.spend(trunk.channel.terms().funding).is_some_and(|close| {
-            close.height <= store.height() && !tallyfern_wire::chain::is_commitment(&close.tx)
+        let close = self.spend(trunk.channel.terms().funding).filter(|it| !is_commitment(&it.tx));
+        close.is_some_and(|close| {
+            is_final(close.height + 1, store.height())
+                || store.coins().any(|it| it.txid == close.txid())
         })
     }
 }

@@ -90,6 +90,7 @@ pub(crate) fn relay_settings(env: &Env, relay: u16) -> Settings {
         resident_records,
         renew_after_blocks: env.shape.renew_after_blocks.unwrap_or(defaults.renew_after_blocks),
         blank_lead_blocks: env.shape.blank_lead_blocks.unwrap_or(defaults.blank_lead_blocks),
+        max_mailbox: env.shape.max_mailbox.unwrap_or(defaults.max_mailbox),
         ..defaults
     }
 }

@@ -32,7 +32,9 @@ struct Whole {
 impl AdmitOfferHandler<'_> {
     fn whole(&self, payer: PhoneId, offer: &Offered) -> Whole {
         let amount = offer.face.amount;
-        let Destination::Purse(terms) = offer.to else { return Whole { sum: amount, on_trunk: amount } };
+        let Destination::Purse(terms) = offer.to else {
+            return Whole { sum: amount, on_trunk: amount };
+        };
         let notes = Vec::from_iter(self.payments.notes_in(payer, terms.purse).chain([amount]));
         Whole { sum: notes.iter().sum(), on_trunk: Size::as_one(notes.into_iter()) }
     }
@@ -50,7 +52,8 @@ impl AdmitOfferHandler<'_> {
             Some(relay) => self.payments.most_for(relay).unwrap_or(Amount::MAX),
             None => self.settings.max_room,
         };
-        whole.sum <= most && (offer.address().is_some() || whole.on_trunk <= self.settings.most_on_trunk())
+        whole.sum <= most
+            && (offer.address().is_some() || whole.on_trunk <= self.settings.most_on_trunk())
     }
 
     /// Whether this relay's own coins cover it.
@@ -58,9 +61,13 @@ impl AdmitOfferHandler<'_> {
         let amount = offer.face.amount;
         let [before, after] = match offer.to {
             Destination::Payee(relay, _) if relay == self.settings.id => {
-                return self.keep_cover().fit(|it| Some(it.with_own(amount)).filter(Cover::is_covered));
+                return self
+                    .keep_cover()
+                    .fit(|it| Some(it.with_own(amount)).filter(Cover::is_covered));
             }
-            Destination::Payee(relay, _) => [0, amount].map(|it| self.position().outflow(relay, it)),
+            Destination::Payee(relay, _) => {
+                [0, amount].map(|it| self.position().outflow(relay, it))
+            }
             Destination::Purse(_) => [0, amount].map(|it| self.position().outflow_in_notes(it)),
         };
         let as_one = Outflow { largest: whole.on_trunk.max(after.largest), ..after };

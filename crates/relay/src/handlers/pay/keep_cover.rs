@@ -102,8 +102,9 @@ impl KeepCoverHandler<'_> {
                 holders.push(relay);
             }
         }
+        // Or else a trunk or a loan would take what comes back.
+        self.liquidity.note_shortage(self.chain.height());
         if holders.is_empty() || !fits(cover, &holders) {
-            self.liquidity.note_shortage(self.chain.height());
             return Fit::Never;
         }
         self.mail.grants_mut().hold_back(now_ms);
@@ -180,7 +181,8 @@ impl KeepCoverHandler<'_> {
     /// Brings the peer's idle credit back near its share.
     fn tend_credit(&mut self, relay: RelayId) {
         let (grants, now_ms) = (self.mail.grants(), self.context.now_ms);
-        if !grants.has_reported(relay) || self.peers.link_to(relay).is_none() || self.is_gone(relay) {
+        if !grants.has_reported(relay) || self.peers.link_to(relay).is_none() || self.is_gone(relay)
+        {
             return;
         }
         let (account, has_just_asked) = (grants.of(relay), grants.has_just_asked(relay, now_ms));
@@ -192,7 +194,8 @@ impl KeepCoverHandler<'_> {
             self.tell_grant(relay, None);
         }
         let account = self.mail.grants().of(relay);
-        let ample = Credit { sum: share.sum / 4, count: share.count / 4, largest: share.largest / 4 };
+        let ample =
+            Credit { sum: share.sum / 4, count: share.count / 4, largest: share.largest / 4 };
         if !has_just_asked && !account.drawn().with(share).plus(ample).holds(account.kept()) {
             self.recall(relay, share);
         }
@@ -202,7 +205,8 @@ impl KeepCoverHandler<'_> {
     fn share_of(&mut self, relay: RelayId) -> Credit {
         let status = |relay| self.settings.directory.status(relay);
         let withdrawal = self.settings.withdrawal().and_then(|it| self.utxos.worth_of(&it.coin));
-        let is_wanted_here = self.mail.grants().is_held_back(self.context.now_ms) || withdrawal.is_some();
+        let is_wanted_here =
+            self.mail.grants().is_held_back(self.context.now_ms) || withdrawal.is_some();
         if is_wanted_here || status(relay).has_ended() || status(self.settings.id).has_ended() {
             return Credit::NONE;
         }
@@ -221,7 +225,8 @@ impl KeepCoverHandler<'_> {
     }
 
     fn tell_grant(&mut self, relay: RelayId, recall_to: Option<Credit>) {
-        let grant = Grant { totals: self.mail.grants().of(relay).totals(), most: self.most(), recall_to };
+        let grant =
+            Grant { totals: self.mail.grants().of(relay).totals(), most: self.most(), recall_to };
         self.peers.tell(relay, ToPeer::Grant(grant.into()));
     }
 
@@ -259,7 +264,11 @@ impl KeepCoverHandler<'_> {
     }
 
     /// For a letter that has just been posted, as covered if its notice has claimed a draw.
-    pub fn on_letter(&mut self, (origin, hash): (RelayId, PaymentHash), (cover, before): (Cover, Inflow)) {
+    pub fn on_letter(
+        &mut self,
+        (origin, hash): (RelayId, PaymentHash),
+        (cover, before): (Cover, Inflow),
+    ) {
         let Some(mail) = self.mail.get((origin, hash)) else { return };
         let (amount, has_draw) = (summand(mail.letter.face), mail.is_covered());
         if origin == self.settings.id {
@@ -284,7 +293,8 @@ impl KeepCoverHandler<'_> {
         let letter = Credit::payment(summand(mail.letter.face));
         // What is wanted is for letters like this one.
         let cover = Cover { wanted: 0, ..self.cover() };
-        let fits = matches!(self.fit_inflow(origin, |it| it.with_letter(letter), cover), Fit::Now(_));
+        let fits =
+            matches!(self.fit_inflow(origin, |it| it.with_letter(letter), cover), Fit::Now(_));
         if fits {
             self.change(origin, |mail| mail.set_covered(name, true));
         }

@@ -121,7 +121,9 @@ impl Grants {
         let is_kept = self.of(relay).kept.holds(Credit { count: 0, ..Credit::payment(amount) });
         if is_kept {
             let draw = Credit::payment(amount);
-            self.change(relay, |it| (it.kept, it.open) = (it.kept.without(draw), it.open.without(draw)));
+            self.change(relay, |it| {
+                (it.kept, it.open) = (it.kept.without(draw), it.open.without(draw))
+            });
         }
         is_kept
     }
@@ -136,7 +138,8 @@ impl Grants {
         });
         self.talks.entry(relay).or_default().recalled_ms = None;
         let new = self.of(relay);
-        let (unused, forgotten) = (new.totals.unused(), new.totals.granted.minus(old.totals.granted));
+        let (unused, forgotten) =
+            (new.totals.unused(), new.totals.granted.minus(old.totals.granted));
         old.kept.plus(forgotten).at_most(unused).at_least(unused.without(new.open)).minus(new.kept)
     }
 
@@ -184,8 +187,9 @@ impl Grants {
     }
 
     pub fn check(&self) -> Result<(), Broken> {
-        let is_sound =
-            |it: &Account| it.totals.granted.holds(it.totals.ended) && it.totals.unused().holds(it.kept);
+        let is_sound = |it: &Account| {
+            it.totals.granted.holds(it.totals.ended) && it.totals.unused().holds(it.kept)
+        };
         holds(self.all().all(is_sound), "coins are kept only for credit that is unused")
     }
 }

@@ -15,7 +15,6 @@ use tallyfern_channel::State;
 use tallyfern_replica::StateView;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::deadlines::Margins;
-use tallyfern_wire::limits::MAX_MAILBOX;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RelayId, Tag};
@@ -157,11 +156,11 @@ impl Mailboxes {
     }
 
     /// Crowded letters leave half of a mailbox to others.
-    pub fn has_room_for(&self, mail: &Mail) -> bool {
+    pub fn has_room_for(&self, mail: &Mail, most: usize) -> bool {
         let letters = self.index.by_payee().unordered(&mail.payee);
         // A relay that has just used up its share has the latest letters.
         let mut its_own = letters.iter().rev().filter(|(.., origin)| *origin == mail.origin);
-        letters.len() < MAX_MAILBOX / if mail.crowded { 2 } else { 1 }
+        letters.len() < most / if mail.crowded { 2 } else { 1 }
             || its_own.nth(ASSURED_LETTERS - 1).is_none()
     }
 
@@ -340,6 +339,7 @@ mod tests {
     use tallyfern_wire::codec;
 
     use tallyfern_wire::crypto::digest;
+    use tallyfern_wire::limits::MAX_MAILBOX;
 
     use super::*;
     use crate::fixtures::secret;
@@ -381,7 +381,9 @@ mod tests {
         let mut fill_from = |origin: u16| {
             let letters = (0u32..).map(|number| letter(origin, number, 1));
             letters
-                .map_while(|it| mailboxes.has_room_for(&it).then(|| mailboxes.post(it, &secret(1))))
+                .map_while(|it| {
+                    mailboxes.has_room_for(&it, MAX_MAILBOX).then(|| mailboxes.post(it, &secret(1)))
+                })
                 .count()
         };
         assert_eq!([1, 2].map(&mut fill_from), [MAX_MAILBOX, ASSURED_LETTERS]);

@@ -40,7 +40,8 @@ impl Owed {
     }
 
     pub fn sums(mail: &Mail) -> impl Iterator<Item = (Sum, Amount)> + use<> {
-        let (origin, is_covered, amount) = (mail.origin, mail.is_covered(), summand(mail.letter.face));
+        let (origin, is_covered, amount) =
+            (mail.origin, mail.is_covered(), summand(mail.letter.face));
         let of_size = (Size::bare(amount).cap > SMALL.cap)
             .then(|| Sum::OfSize(origin, is_covered, Reverse(*class_of(amount).start())));
         let all = [Sum::Waiting(origin, is_covered)].into_iter().chain(of_size);
@@ -88,12 +89,14 @@ impl Mailboxes {
     pub fn waiting_from(&self, origin: RelayId, is_covered: bool) -> Credit {
         let sums = &self.index.owed().0;
         let [first, last] = [Amount::MAX, 0].map(|it| Sum::OfSize(origin, is_covered, Reverse(it)));
-        let (all, largest) = (sums.get(Sum::Waiting(origin, is_covered)), sums.range(first..=last).next());
+        let (all, largest) =
+            (sums.get(Sum::Waiting(origin, is_covered)), sums.range(first..=last).next());
         Credit { sum: all.amount, count: all.count, largest: largest.map_or(0, largest_in) }
     }
 
     pub fn set_covered(&mut self, name: impl LetterName, is_covered: bool) {
-        if let Some(key) = self.get(name).filter(|it| it.is_covered() != is_covered).map(Mail::key) {
+        if let Some(key) = self.get(name).filter(|it| it.is_covered() != is_covered).map(Mail::key)
+        {
             self.change_owed(key, |it| it.has_coins = Some(is_covered));
         }
     }
@@ -104,7 +107,8 @@ impl Mailboxes {
 
     /// For a payee whose funding has changed. The relay covers all letters of its `own` phones.
     pub fn place_room(&mut self, payee: PhoneId, room: Amount, own: RelayId) {
-        let covered = self.of(payee).filter(|it| it.is_waiting() && (it.is_covered() || it.origin == own));
+        let covered =
+            self.of(payee).filter(|it| it.is_waiting() && (it.is_covered() || it.origin == own));
         let owed = covered.map(|it| summand(it.letter.face)).fold(0, Amount::saturating_add);
         self.placed.set(payee, room.min(owed));
     }

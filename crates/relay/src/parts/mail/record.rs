@@ -45,7 +45,7 @@ pub(crate) struct Mail {
     pub is_note: bool,
     /// What 0.9.0 kept for it, if it is a large one from a peer.
     #[serde(with = "upgrade::added_since_0_7")]
-    stake: Amount,
+    pub(super) stake: Amount,
     /// Its key, if that is not its hash.
     #[serde(with = "upgrade::added_since_0_7")]
     pub(super) alias: Option<LetterKey>,

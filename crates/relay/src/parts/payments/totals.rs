@@ -62,8 +62,11 @@ impl Totals {
     }
 
     pub fn draws_on(&self, relay: RelayId) -> Credit {
-        let Some(&Tally { count, amount }) = self.draw_sums.get(&relay) else { return Credit::NONE };
-        let largest = self.draws.range(..=(relay, Amount::MAX, PaymentHash([0xff; 32]))).next_back();
+        let Some(&Tally { count, amount }) = self.draw_sums.get(&relay) else {
+            return Credit::NONE;
+        };
+        let largest =
+            self.draws.range(..=(relay, Amount::MAX, PaymentHash([0xff; 32]))).next_back();
         Credit { sum: amount, count, largest: largest.map_or(0, |it| it.1) }
     }
 

@@ -76,7 +76,8 @@ impl Agenda {
 
     /// The amounts of the notes of this purse that wait.
     pub fn waiting_notes(&self, purse: VerifyKey) -> impl Iterator<Item = Amount> {
-        let is_in = move |it: &&Offered| matches!(it.to, Destination::Purse(it) if it.purse == purse);
+        let is_in =
+            move |it: &&Offered| matches!(it.to, Destination::Purse(it) if it.purse == purse);
         self.inquiries.values().filter(is_in).map(|it| it.face.amount)
     }
 
@@ -89,7 +90,8 @@ impl Agenda {
             Rejection::Amount => reason,
             _ => Rejection::RelayFunds,
         });
-        let answered = self.inquiries.extract_if(hash..=hash, |_, it| it.payees_relay() == Some(by));
+        let answered =
+            self.inquiries.extract_if(hash..=hash, |_, it| it.payees_relay() == Some(by));
         self.offers.extend(
             answered.map(|(_, it)| Offered { inquiry: Inquiry { refusal, ..it.inquiry }, ..it }),
         );

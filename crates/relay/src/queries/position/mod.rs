@@ -48,7 +48,8 @@ impl PositionQuery<'_> {
     }
 
     pub fn inflow(&self, relay: RelayId) -> Inflow {
-        let (letters, account) = (self.mail.waiting_from(relay, true), self.mail.grants().of(relay));
+        let (letters, account) =
+            (self.mail.waiting_from(relay, true), self.mail.grants().of(relay));
         Inflow { letters, credit: account.kept(), drawn: account.drawn() }
     }
 

@@ -1,6 +1,8 @@
 //! A payment is saved just if both relays' money covers it, beside all that they have saved.
 
+mod credit;
 mod failovers;
+mod mailboxes;
 mod misjudged;
 mod promised_twice;
 mod top_ups;
@@ -25,12 +27,9 @@ fn rich_and_poor(funds: Amount) -> World {
 }
 
 #[test]
-fn payments_in_one_update_do_not_all_count_on_the_same_room() {
+fn payments_in_one_update_do_not_all_count_on_the_same_coins() {
     let [alice, shop] = [0, 1];
     let mut world = World::new(shape(1, 2, 10_000_000));
-    pay(&mut world, shop, alice, &[8_000_000]);
-    run_blocks(&mut world, 20);
-    visit(&mut world, shop);
     assert_eq!(offer(&mut world, alice, shop, &[6_000_000; 3]), 6_000_000);
     collect(&mut world, shop, 6_000_000);
 }
@@ -60,19 +59,18 @@ fn a_payee_that_sleeps_after_its_top_up_gets_no_other_payment_rejected() {
 }
 
 #[test]
-fn a_poor_relays_payee_that_has_the_room_is_paid_more_than_that_relay_owns() {
+fn a_poor_relays_payee_that_has_the_room_is_paid_more_than_that_relay_owns_in_turns() {
     let [alice, shop] = [0, 1];
     let mut world = World::new(Shape {
         phone_room: 6_000_000,
         trunk_balance: 4_000_000,
         ..shape(2, 2, 3_000_000)
     });
-    withdraw_all(&mut world, 1);
     fund(&mut world, 0, [200_000_000]);
     run_blocks(&mut world, 20);
     let spare = world.leader_status(1).liquidity.free;
     assert!(spare < 5_000_000, "the relay has {spare}");
-    pay(&mut world, alice, shop, &[100_000; 50]);
+    (0..5).for_each(|_| pay(&mut world, alice, shop, &[100_000; 10]));
 }
 
 #[test]
@@ -154,29 +152,29 @@ fn a_relay_that_is_full_still_makes_room_for_many_small_letters_at_once() {
 }
 
 #[test]
-fn while_the_payees_relay_is_down_its_peers_save_most_of_what_it_can_deliver() {
+fn while_the_payees_relay_is_down_its_peers_save_what_their_credit_allows() {
     let mut world = World::new(shape(3, 9, 5_000_000));
     (0..2).for_each(|relay| fund(&mut world, relay, [200_000_000]));
     run_blocks(&mut world, 20);
     world.kill_relay(2);
     let saved =
         [(0, 2), (1, 5)].map(|(from, to)| (to, offer(&mut world, from, to, &[100_000; 40])));
-    assert!(saved.iter().all(|&(_, amount)| amount >= 1_000_000), "{saved:?} is saved");
+    assert!(saved.iter().all(|&(_, amount)| amount >= 400_000), "{saved:?} is saved");
     world.start_relay(2);
     run_blocks(&mut world, 5);
     saved.into_iter().for_each(|(payee, amount)| collect(&mut world, payee, amount));
 }
 
 #[test]
-fn a_new_leader_keeps_to_what_a_peer_stated_before_it_went_down() {
+fn a_new_leader_keeps_to_what_a_peer_granted_before_it_went_down() {
     let mut world = rich_and_poor(3_000_000);
     (0..2).for_each(|relay| world.kill_relay(relay));
     world.start_relay(0);
     run_blocks(&mut world, 4);
-    assert_eq!(offer(&mut world, 0, 1, &[5_000_000, 200_000]), 200_000);
+    assert_eq!(offer(&mut world, 0, 1, &[5_000_000, 150_000]), 150_000);
     world.start_relay(1);
     run_blocks(&mut world, 5);
-    collect(&mut world, 1, 200_000);
+    collect(&mut world, 1, 150_000);
 }
 
 /// Phones of the poor relay pay once each, and sleep with the money that it has earned back.

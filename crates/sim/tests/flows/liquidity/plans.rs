@@ -6,8 +6,8 @@ use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::peer::ToPeer;
 
 use super::scene::{
-    assert_idle, collect, fill, fund, offer, offer_again, pay, received, run_blocks, shape,
-    vanish_in_mid_claim, withdraw_all,
+    PROMISE_MS, assert_idle, collect, collect_within, fill, fund, offer, offer_again, pay,
+    run_blocks, shape, vanish_in_mid_claim, withdraw_all,
 };
 use crate::visit;
 
@@ -193,18 +193,19 @@ fn a_withdrawal_leaves_a_retired_relay_enough_for_its_notes() {
 }
 
 #[test]
-fn two_peers_whose_caps_do_not_fit_together_are_paid_in_turn() {
+fn two_peers_large_letters_are_paid_though_a_lock_holds_the_first_ones_trunk_up() {
     let mut world = World::new(shape(3, 4, 10_000_000));
     (1..3).for_each(|relay| fund(&mut world, relay, [100_000_000]));
     run_blocks(&mut world, 20);
     assert_eq!(offer(&mut world, 1, 0, &[1_700_000]), 1_700_000);
-    // It fits only once the relay has taken its idle trunks back.
-    assert!((0..10).any(|_| offer(&mut world, 2, 3, &[1_700_000]) > 0));
     run_blocks(&mut world, 10);
-    world.wake(0);
-    world.wake(3);
-    let are_paid = world.run_until(30_000, |it| received(it, 0) + received(it, 3) == 3_400_000);
-    assert!(are_paid, "a payee is not paid: {:?}", [0, 3].map(|it| received(&world, it)));
+    // The largest that fits, once the relay has taken its idle trunks back.
+    let mut sizes = [1_700_000, 1_700_000, 1_700_000, 900_000].into_iter();
+    let second = sizes.find(|&it| offer(&mut world, 2, 3, &[it]) > 0).expect("none is saved");
+    run_blocks(&mut world, 10);
+    vanish_in_mid_claim(&mut world, 0);
+    collect(&mut world, 3, second);
+    collect(&mut world, 0, 1_700_000);
 }
 
 #[test]
@@ -224,12 +225,30 @@ fn room_for_one_payee_strands_no_other() {
 }
 
 #[test]
-fn a_held_payment_whose_payee_has_room_gets_no_other_rejected() {
+fn a_payee_that_is_restored_at_a_full_relay_needs_none_of_her_old_room() {
     let [alice, shop, dan, carol] = [0, 1, 2, 3];
-    let mut world = World::new(shape(1, 4, 10_000_000));
+    let mut world = World::new(Shape { penalty_window: 400, ..shape(1, 4, 10_000_000) });
     pay(&mut world, shop, alice, &[6_000_000]);
     run_blocks(&mut world, 20);
     visit(&mut world, shop);
-    assert_eq!(offer(&mut world, alice, shop, &[4_000_000]), 4_000_000);
-    pay(&mut world, dan, carol, &[30_000]);
+    let saved = offer(&mut world, alice, shop, &[4_000_000, 2_000_000]);
+    let wages = fill(&mut world, dan, carol);
+    assert!(saved >= 2_000_000 && wages >= 30_000, "{saved} and {wages} are saved");
+    collect(&mut world, carol, wages);
+    world.restore_from_seed(shop);
+    collect_within(&mut world, shop, saved, 4 * PROMISE_MS);
+}
+
+#[test]
+fn a_withdrawal_leaves_a_retired_relay_a_trunks_fees_for_each_payee_that_has_yet_to_move() {
+    let mut world = World::new(Shape { phones: 10, ..Shape::default() });
+    let payees = [2, 4, 6, 8];
+    payees.into_iter().for_each(|payee| assert_eq!(offer(&mut world, 0, payee, &[100]), 100));
+    world.set_status(0, RelayStatus::Retired);
+    run_blocks(&mut world, 80);
+    assert!(withdraw_all(&mut world, 0) > 10_000_000);
+    for payee in payees {
+        collect_within(&mut world, payee, 100, 4 * PROMISE_MS);
+        run_blocks(&mut world, 20);
+    }
 }

@@ -7,9 +7,9 @@ use tallyfern_admin::SetbackCause;
 use tallyfern_channel::holds::{SMALL_HOLD, every_split_is_paid};
 use tallyfern_channel::{Completed, Violation};
 use tallyfern_wire::channel::{Changes, ClaimEnd, Step};
+use tallyfern_wire::credit::Credit;
 use tallyfern_wire::limits::{MAX_BATCH, MAX_HOLDS};
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::credit::Credit;
 use tallyfern_wire::phone::{Offer, Rejection, ToPhone};
 use tallyfern_wire::{Amount, ConnectionId, RelayId, StateNumber, Tag, codec};
 

@@ -147,7 +147,7 @@ impl KeepMailboxHandler<'_> {
             return None;
         }
         let mail = Mail::new(payee, origin, letter, marks);
-        if !self.mail.has_room_for(&mail) {
+        if !self.mail.has_room_for(&mail, self.settings.max_mailbox) {
             return Some(ToPeer::NoticeLater);
         }
         self.mail.post(mail, &self.settings.seed);
