@@ -29,7 +29,9 @@ Only a funding turns coins into room that counts (`Placed`). Whichever letter th
 A peer's word is never enough to take coins beyond its quota, whether it reports draws, asks, or claims a forgotten grant. A notice that claims a draw which is not there counts as one with none.
 The same path serves the upgrade: a relay of 0.9.0 has no credit, and what it holds is an overdraft that is granted first.
 
-A recall notes a shortage. Without that, the next block put the recalled coins into an ample trunk before the offer was looked at again.
+A recall notes a shortage, so that no ample trunk takes the recalled coins.
+
+**A fifth double promise** showed on the way. The cover was read before a block's trunks took their coins, and offers were judged by that reading until the next block. A test of a payment that is saved at its second try passed only so: the shortage ended in that very block, and a trunk took 2,400,000 of the same coins. The cover is now read after the trunks, and a rejection keeps the relay short for 70 s, so that a second try a minute later does find the money.
 
 ## Costs
 
@@ -41,7 +43,7 @@ Measured in the simulator.
 | Saved by each of two peers while a relay with 5,000,000 is down | 1,000,000 or more | 400,000 |
 | The largest payment that is saved while a relay with 3,000,000 is down | 200,000 or more | 150,000 to 200,000 |
 | Saved at once for a payee that has room, at a relay with nothing free | 5,000,000 | Nothing |
-| Two peers' letters of 1,700,000 at a relay with 10,000,000 | Both, and one waits if a lock holds the other's trunk | One, and 900,000 |
+| Two peers' letters of 1,700,000 at a relay with 10,000,000 | Both, and one waits if a lock holds the other's trunk | One, and 800,000 |
 | A payment over `max_room` to a payee that has the room | Saved | Rejected |
 
 The tests of those bounds changed with them. `a_peers_letter_keeps_no_room_that_its_payee_has` asked for what the rule forbids, and is gone. So is `a_payment_over_the_largest_room_whose_room_another_has_taken_is_rejected`, as `a_payment_that_can_never_fit_is_rejected` now rejects all such payments.

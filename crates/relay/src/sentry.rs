@@ -25,7 +25,7 @@ const TABLES: [Prefix; 15] = [
     Prefix::Namesakes,
     Prefix::ActiveMail,
     Prefix::MailSums,
-    Prefix::MailStakes,
+    Prefix::OwedSums,
     Prefix::Unindexed,
 ];
 

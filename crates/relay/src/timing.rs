@@ -175,6 +175,8 @@ pub(crate) const IDLE_ROOM_BLOCKS: Height = MAX_EXPIRY_BLOCKS;
 pub(crate) const IDLE_WAIT_BLOCKS: Height = 30;
 /// How long the relay goes on gathering funds after it has lacked some.
 pub(crate) const SHORTAGE_BLOCKS: Height = 15;
+/// And after it has rejected a payment, whose payer may try again in a minute.
+pub(crate) const REJECTION_BLOCKS: Height = 35;
 /// Long enough for an offer that waits for credit to be looked at again, and for a peer to answer.
 pub(crate) const CREDIT_HELD_MS: u64 = 3 * INQUIRY_MS;
 /// A payee's relay that has not answered for an offer in this long is asked again.

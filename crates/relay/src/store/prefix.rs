@@ -1,6 +1,7 @@
 //! Where each table lies in the replicated state.
 
 /// The first byte of a table's keys. These are stored, so none may change or be used again.
+/// 0.9.0 has left a few rows under `{`, `[` and `}`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Prefix {
@@ -10,15 +11,12 @@ pub enum Prefix {
     NotesByExpiry = b'&',
     NoteCounts = b'(',
     Namesakes = b')',
-    /// Up to 0.9.0, like `LetterQuotas` and `MailStakes`.
-    Statements = b'{',
     Credits = 0xc0,
     Grants = 0xc1,
     PlacedRoom = 0xc2,
     /// The leader's directory. Its driver writes this and the next.
     Directory = b'*',
     Reloads = b'/',
-    LetterQuotas = b'[',
     FirstOwnBreach = b'+',
     Endings = b'|',
     Passes = b'u',
@@ -91,7 +89,6 @@ pub enum Prefix {
     MailByPayee = b'<',
     MailByExpiry = b'=',
     MailSums = b'>',
-    MailStakes = b'}',
     OwedSums = 0xc3,
     MemberSums = b'?',
     LoanSums = b'@',
@@ -118,7 +115,6 @@ impl Prefix {
         Self::MailByPayee,
         Self::MailByExpiry,
         Self::MailSums,
-        Self::MailStakes,
         Self::OwedSums,
         Self::MemberSums,
         Self::LoanSums,

@@ -346,6 +346,8 @@ fn top_strangers_up_for(
         assert!(say(&mut world.env, PAYEES_RELAY, RELAY, &letter));
         let letter = stranger.expect(&mut world, |it| matches!(it, ToPhone::Letter(_)));
         let ToPhone::Letter(letter) = letter else { unreachable!() };
+        // The relay recalls its peer's idle credit for the letter.
+        pass_blocks(&mut world, 2);
         let release = Release { hash: letter.face.hash, token: ReleaseToken([0; 32]) };
         stranger.say(&mut world, ToRelay::Release(release));
         let (_, splice) = stranger.ask_for_splice(&mut world, &channel);

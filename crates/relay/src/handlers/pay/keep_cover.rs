@@ -102,11 +102,12 @@ impl KeepCoverHandler<'_> {
                 holders.push(relay);
             }
         }
-        // Or else a trunk or a loan would take what comes back.
-        self.liquidity.note_shortage(self.chain.height());
         if holders.is_empty() || !fits(cover, &holders) {
+            self.liquidity.note_rejection(self.chain.height());
             return Fit::Never;
         }
+        // Or else a trunk or a loan would take what comes back.
+        self.liquidity.note_shortage(self.chain.height());
         self.mail.grants_mut().hold_back(now_ms);
         holders.into_iter().for_each(|relay| self.recall(relay, Credit::NONE));
         Fit::Soon
@@ -137,9 +138,11 @@ impl KeepCoverHandler<'_> {
     }
 
     /// Each link begins with the totals of both directions.
-    pub fn on_linked(&mut self, relay: RelayId) {
-        self.tell_grant(relay, None);
-        self.report_draws(relay);
+    pub fn on_sync(&mut self, relay: RelayId) {
+        if self.peers.take_first_sync(relay) {
+            self.tell_grant(relay, None);
+            self.report_draws(relay);
+        }
     }
 
     pub fn report_draws(&mut self, relay: RelayId) {

@@ -14,7 +14,7 @@ use self::usual::UsualPayment;
 use crate::invariants::{Broken, holds};
 use crate::parts::utxos::{BUMP_RATES, FEE_COIN, FEE_RESERVE, UtxoPool};
 use crate::plan::{TOP_UP_FEE, Wait, Waits};
-use crate::timing::{COIN_SPLIT_BLOCKS, SHORTAGE_BLOCKS};
+use crate::timing::{COIN_SPLIT_BLOCKS, REJECTION_BLOCKS, SHORTAGE_BLOCKS};
 
 const COIN_TARGETS: (usize, usize) = (32, 4096);
 /// Each step takes a block or two, and a storm of top-ups does not wait.
@@ -63,7 +63,11 @@ impl Default for Liquidity {
 
 impl Liquidity {
     pub fn note_shortage(&mut self, height: Height) {
-        self.short_until = height + SHORTAGE_BLOCKS;
+        self.short_until = self.short_until.max(height + SHORTAGE_BLOCKS);
+    }
+
+    pub fn note_rejection(&mut self, height: Height) {
+        self.short_until = height + REJECTION_BLOCKS;
     }
 
     pub fn is_short(&self, height: Height) -> bool {

@@ -15,6 +15,8 @@ fn no_top_module_and_no_part_is_in_a_cycle_of_imports() {
 fn each_prefix_is_written_by_one_table() {
     let variants = include_str!("../../store/prefix.rs").split("= b'").skip(1);
     let mut declared = Vec::from_iter(variants.map(|rest| rest.as_bytes()[0] as char));
+    let numbers = include_str!("../../store/prefix.rs").split("= 0x").skip(1);
+    declared.extend(numbers.map(|rest| u8::from_str_radix(&rest[..2], 16).unwrap() as char));
     // These two are the driver's.
     let mut written = Vec::from([Prefix::Directory, Prefix::Reloads].map(|it| it as u8 as char));
     parts().visit_tables(&mut |table| {

@@ -66,7 +66,9 @@ fn a_poor_relays_payee_that_has_the_room_is_paid_more_than_that_relay_owns_in_tu
         trunk_balance: 4_000_000,
         ..shape(2, 2, 3_000_000)
     });
+    withdraw_all(&mut world, 1);
     fund(&mut world, 0, [200_000_000]);
+    fund(&mut world, 1, [2_500_000]);
     run_blocks(&mut world, 20);
     let spare = world.leader_status(1).liquidity.free;
     assert!(spare < 5_000_000, "the relay has {spare}");
