@@ -49,6 +49,9 @@ pub(crate) struct Mail {
     /// Its key, if that is not its hash.
     #[serde(with = "upgrade::added_since_0_7")]
     pub(super) alias: Option<LetterKey>,
+    /// If it is a note whose sale has yet to pass its payee's limits: when it was first backed.
+    #[serde(with = "upgrade::added_since_0_9")]
+    pub unjudged: Option<Height>,
     /// Whether coins are set aside for it. `None` in a letter of an earlier release.
     #[serde(with = "upgrade::added_since_0_9")]
     pub(super) has_coins: Option<bool>,
@@ -82,8 +85,14 @@ impl Mail {
             is_note: false,
             stake: 0,
             alias: None,
+            unjudged: None,
             has_coins: Some(marks.has_draw),
         }
+    }
+
+    /// For a note. One that was never backed is as new as any.
+    pub fn awaiting_judgement(self, backed_at: Option<Height>) -> Self {
+        Self { unjudged: Some(backed_at.unwrap_or(Height::MAX)), ..self }
     }
 
     pub fn key(&self) -> LetterKey {

@@ -146,7 +146,10 @@ impl KeepMailboxHandler<'_> {
             self.gauges.setbacks_mut().note_payment(payee, face, cause, self.chain.height());
             return None;
         }
-        let mail = Mail::new(payee, origin, letter, marks);
+        let mut mail = Mail::new(payee, origin, letter, marks);
+        if marks.is_note && self.limits().has_limits(payee) {
+            mail = mail.awaiting_judgement(marks.backed_at);
+        }
         if !self.mail.has_room_for(&mail, self.settings.max_mailbox) {
             return Some(ToPeer::NoticeLater);
         }
