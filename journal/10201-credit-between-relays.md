@@ -43,7 +43,7 @@ Measured in the simulator.
 | Saved by each of two peers while a relay with 5,000,000 is down | 1,000,000 or more | 400,000 |
 | The largest payment that is saved while a relay with 3,000,000 is down | 200,000 or more | 150,000 to 200,000 |
 | Saved at once for a payee that has room, at a relay with nothing free | 5,000,000 | Nothing |
-| Two peers' letters of 1,700,000 at a relay with 10,000,000 | Both, and one waits if a lock holds the other's trunk | One, and 800,000 |
+| Two peers' letters of 1,700,000 at a relay with 10,000,000 | Both, and one waits if a lock holds the other's trunk | One, and 400,000 |
 | A payment over `max_room` to a payee that has the room | Saved | Rejected |
 
 The tests of those bounds changed with them. `a_peers_letter_keeps_no_room_that_its_payee_has` asked for what the rule forbids, and is gone. So is `a_payment_over_the_largest_room_whose_room_another_has_taken_is_rejected`, as `a_payment_that_can_never_fit_is_rejected` now rejects all such payments.

@@ -200,7 +200,7 @@ fn two_peers_large_letters_are_paid_though_a_lock_holds_the_first_ones_trunk_up(
     assert_eq!(offer(&mut world, 1, 0, &[1_700_000]), 1_700_000);
     run_blocks(&mut world, 10);
     // The largest that fits, once the relay has taken its idle trunks back.
-    let mut sizes = [1_700_000, 1_700_000, 1_700_000, 800_000].into_iter();
+    let mut sizes = [1_700_000, 1_700_000, 1_700_000, 800_000, 400_000].into_iter();
     let second = sizes.find(|&it| offer(&mut world, 2, 3, &[it]) > 0).expect("none is saved");
     run_blocks(&mut world, 10);
     vanish_in_mid_claim(&mut world, 0);
