@@ -1,5 +1,7 @@
 //! The wallet for apps, exported through UniFFI. See `docs/guides/apps.md`.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod cancellation;
 mod causes;
 mod currency;

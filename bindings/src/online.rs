@@ -176,7 +176,9 @@ impl Wallet {
             let mut phone = Lent(self.phone.phone.lock().await);
             let so_far = SyncOutcome::so_far(&phone);
             let is_finished = ending.is_ok() && matches!(so_far, SyncOutcome::Finished);
-            self.phone.last_sync.send_replace(Some(LastSync::now(is_finished)));
+            self.phone
+                .last_sync
+                .send_replace(Some(LastSync::new(phone.wallet().stamp(), is_finished)));
             let _ = timeout(goodbye, phone.go_offline()).await;
             let ending = ending.inspect_err(|_| tracing::warn!("a sync has failed"));
             let outcome = ending?.unwrap_or(so_far);

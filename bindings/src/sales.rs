@@ -166,7 +166,8 @@ impl Wallet {
     /// Show it before the user confirms a payment.
     fn payee_name(&self, request: String) -> Result<Option<Name>, WalletError> {
         let request: PaymentRequest = request.parse()?;
-        Ok(payee_name(&request.invoice, &self.reader()?.directory()?).map(Name::from))
+        let now = self.reader()?.date()?;
+        Ok(payee_name(&request.invoice, &self.reader()?.directory()?, now).map(Name::from))
     }
 
     /// A request that signs its amount, and is paid at most once. It is safe to repeat.

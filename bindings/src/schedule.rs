@@ -1,7 +1,6 @@
 //! When an app should sync next.
 
-use std::time::{SystemTime, UNIX_EPOCH};
-
+use tallyfern_wallet::Stamp;
 use tallyfern_wire::Height;
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 
@@ -37,19 +36,14 @@ pub struct NextSync {
 /// The end of a sync, with no order since.
 #[derive(Clone, Copy)]
 pub struct LastSync {
-    ended_ms: u64,
+    ended: Stamp,
     is_finished: bool,
 }
 
 impl LastSync {
-    pub fn now(is_finished: bool) -> Self {
-        Self { ended_ms: now_ms(), is_finished }
+    pub fn new(ended: Stamp, is_finished: bool) -> Self {
+        Self { ended, is_finished }
     }
-}
-
-/// By the wall clock, which also runs while the device sleeps.
-fn now_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 impl SyncReason {
@@ -70,7 +64,7 @@ impl SyncReason {
 impl Wallet {
     /// Ask after each sync, and give the answer to the system's scheduler.
     fn next_sync(&self) -> Result<NextSync, WalletError> {
-        let Some(LastSync { ended_ms, is_finished }) = self.phone.last_sync() else {
+        let Some(LastSync { ended, is_finished }) = self.phone.last_sync() else {
             return Ok(NextSync { delay_ms: 0, reason: SyncReason::Due });
         };
         let wallet = self.reader()?.wallet()?;
@@ -82,8 +76,12 @@ impl Wallet {
             (true, true) => SyncReason::Routine,
         };
         let latest_ms = self.history(None, 1, None)?.first().map_or(0, |line| line.created_ms());
-        // A clock that was set back must neither keep every pause short, nor put the sync off.
-        let pause_ms = reason.pause_ms(ended_ms.abs_diff(latest_ms), wallet.directory().block_ms);
-        Ok(NextSync { delay_ms: pause_ms.saturating_sub(now_ms().abs_diff(ended_ms)), reason })
+        let (quiet_ms, block_ms) =
+            (ended.date().unix_ms().abs_diff(latest_ms), wallet.directory().block_ms);
+        let passed_ms = wallet.stamp().least_ms_since(ended, block_ms);
+        Ok(NextSync {
+            delay_ms: reason.pause_ms(quiet_ms, block_ms).saturating_sub(passed_ms),
+            reason,
+        })
     }
 }

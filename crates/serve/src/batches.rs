@@ -26,6 +26,7 @@ pub use self::waiting::Waiting;
 use crate::office::Record;
 use crate::payments::{Names, Status, Terms};
 use crate::refusal::Code;
+use crate::spending::Now;
 use crate::tokens::Token;
 use crate::vouchers::Voucher;
 use crate::{Key, Office, Refusal, Time, Units};
@@ -244,7 +245,8 @@ fn first_ids(office: &Office, key: &Key, rows: &[Row]) -> Vec<Result<u64, Refusa
         for (rank, &(at, row)) in (0_u64..).zip(of_payee) {
             let is_twin = |it: &&Row| it.purpose() == row.purpose();
             let id = office.id("batch", &[key.as_ref(), &payee(row), &rank.to_le_bytes()]);
-            let rival = row.terms.invoice.bill().and_then(|bill| bills.insert(bill, row.number));
+            let rival =
+                row.terms.invoice.bill().and_then(|bill| bills.insert(bill.identity(), row.number));
             ids[at] = match (rival, before.replace(row).filter(is_twin)) {
                 (None, None) => Ok(id - id % SENDINGS),
                 (Some(rival), _) => Err(Refusal::invalid(format!(
@@ -376,19 +378,18 @@ pub fn put(
         checked => checked?,
     }
     pass::check(phone.wallet(), &orders, wishes.is_pass_fresh)?;
-    let due = orders.len();
+    let (due, now) = (orders.len(), Now::of(phone.wallet()));
     if wishes.dry_run {
         let total: Units = vouchers.iter().map(|it| Units(it.total)).sum();
-        token.check_charge(office, total.0, Time::now())?;
+        token.check_charge(office, total.0, now)?;
         return Ok(Put { before, due, waiting: Waiting::new(id, orders) });
     }
     office.transact(|| {
         for (row, report) in kept.rows.iter().zip(&before.rows) {
             if let Some((id, sent)) = report.id.zip(report.sent) {
-                voucher(row).put_if_lost(office, token, id, sent)?;
+                voucher(row).put_if_lost(office, token, id, sent, now)?;
             }
         }
-        let now = Time::now();
         let charges = orders
             .iter()
             .zip(vouchers)

@@ -11,7 +11,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use crate::desk::Desk;
 use crate::following::{catch_up, forget_old_events};
 use crate::jobs::{Jobs, Round, stopping};
-use crate::{Office, Refusal, Time, tokens};
+use crate::{Office, Refusal, tokens};
 
 const TIDYING_PAUSE: Duration = Duration::from_secs(60);
 
@@ -42,10 +42,8 @@ pub async fn work(
             let replies = office.transact(|| {
                 catch_up(&office, &store)?;
                 if tidies {
-                    forget_old_events(&office, &store, Time::now())?;
-                    tokens::list(&office)?
-                        .iter()
-                        .try_for_each(|it| it.follow_clock(&office, Time::now()))?;
+                    forget_old_events(&office, &store, store.date()?.into())?;
+                    tokens::follow_clock(&office, &store)?;
                 }
                 round.work(&office, &mut store)
             })?;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
+use tallyfern_wallet::phone::Store;
 use utoipa::ToSchema;
 
 use crate::office::Record;
@@ -29,9 +30,11 @@ fn whole_number<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
 
 impl Cursor {
     /// One that is ahead would pass over events to come.
-    pub fn checked(self, office: &Office) -> Result<Self, Refusal> {
+    pub fn checked(self, office: &Office, store: &Store) -> Result<Self, Refusal> {
         let ahead = || Refusal::invalid(format!("no event has had the number {} yet", self.after));
-        (self.after <= office.highest_number()?).then_some(self).ok_or_else(ahead)
+        let is_known = self.after <= office.last_event()?
+            || self.after <= office.highest_number(store.date()?.into())?;
+        is_known.then_some(self).ok_or_else(ahead)
     }
 }
 
@@ -59,13 +62,14 @@ impl Consumers {
 /// With `None` the consumer is forgotten.
 pub fn set(
     office: &Office,
+    store: &Store,
     token: &Token,
     name: &Key,
     cursor: Option<Cursor>,
 ) -> Result<(), Refusal> {
     let Consumers { mut consumers } = Consumers::of(office, token)?;
     match cursor {
-        Some(cursor) => consumers.insert(name.to_string(), cursor.checked(office)?),
+        Some(cursor) => consumers.insert(name.to_string(), cursor.checked(office, store)?),
         None => consumers.remove(&name.to_string()),
     };
     if consumers.len() > MAX_CONSUMERS {

@@ -155,7 +155,11 @@ impl Subject {
             office.put(hash.0, &AcceptedFor(bill))?;
         }
         let Some(AcceptedFor(bill)) = office.get(hash.0)? else { return Ok(self) };
-        let sale = store.sale(bill.order()).ok().flatten().filter(|it| it.report.bill == bill);
+        let sale = store
+            .sale(bill.order())
+            .ok()
+            .flatten()
+            .filter(|it| it.report.bill.is_for_order_of(&bill));
         let (order, order_state) =
             sale.map(|it| (bill.order().into(), it.report.state.into())).unzip();
         Ok(Self { order, order_state, ..self })

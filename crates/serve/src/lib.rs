@@ -3,6 +3,8 @@
 //! The wallet alone decides whether money has moved: each of a caller's keys gives one of its ids.
 //! The [`Office`] keeps all else, and the [`Daemon`] runs both behind an HTTP interface.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod access;
 pub mod batches;
 mod clerk;
@@ -22,6 +24,7 @@ pub mod payments;
 mod refusal;
 mod seat;
 pub mod sheet;
+mod spending;
 pub mod tokens;
 mod values;
 mod vouchers;

@@ -9,6 +9,7 @@ use utoipa::ToSchema;
 
 use crate::outline::Outline;
 use crate::payments::{Names, Payment, lifetime};
+use crate::spending::Now;
 use crate::tokens::Token;
 use crate::values::AmountText;
 use crate::vouchers::Voucher;
@@ -148,7 +149,7 @@ pub(crate) fn paid_by(store: &Store, hash: PaymentHash) -> Option<(Key, OrderSta
     let entry = store.payment(hash.reference()).ok()??;
     let bill = entry.payment.incoming()?.bill()?;
     // A restored wallet can have given the key to another order since.
-    let sale = store.sale(bill.order()).ok()?.filter(|it| it.report.bill == *bill)?;
+    let sale = store.sale(bill.order()).ok()?.filter(|it| it.report.bill.is_for_order_of(bill))?;
     Some((bill.order().into(), sale.report.state.into()))
 }
 
@@ -189,15 +190,16 @@ pub(crate) fn refund(
     order: RefundOrder,
 ) -> Result<phone::Refund, Refusal> {
     let (expiry, is_the_rest) = (Some(order.expiry), Some(order.amount.is_none()));
+    let now = Now::of(phone.wallet());
     let admit = |id, total, made| {
         Voucher { names: Names::default(), expiry, total, is_the_rest }
-            .admit(office, token, id, made)
+            .admit(office, token, id, made, now)
     };
     let refund = phone.queue_refund(order, |id, total| admit(id, total, None))?;
     if refund.is_repeat {
         let stored = phone.store().order(refund.id)?.map(|it| Time::from_unix_ms(it.created_ms));
         let total = refund.amount.saturating_add(phone.wallet().fee(refund.amount));
-        admit(refund.id, total, Some(stored.unwrap_or_else(Time::now)))?;
+        admit(refund.id, total, Some(stored.unwrap_or(now.time())))?;
     }
     Ok(refund)
 }

@@ -14,6 +14,7 @@ use tallyfern_wire::name::KnownName;
 use tallyfern_wire::request::PaymentRequest;
 use utoipa::ToSchema;
 
+use crate::spending::Now;
 use crate::tokens::Token;
 use crate::values::AmountText;
 use crate::vouchers::Voucher;
@@ -309,12 +310,13 @@ pub(crate) fn put(
     let total = order.amount.saturating_add(phone.wallet().fee(order.amount));
     let voucher = Voucher { names: Names::of_key(key), expiry, total, is_the_rest: None };
     let stored = phone.store().order(id)?.map(|it| Time::from_unix_ms(it.created_ms));
+    let now = Now::of(phone.wallet());
     // One of this round is in the outbox, and not yet stored.
-    let unstored = || phone.wallet().outbox().any(|it| it == id).then(Time::now);
+    let unstored = || phone.wallet().outbox().any(|it| it == id).then(|| now.time());
     let made = stored.or_else(unstored);
     phone.made(&order)?;
     // A call that sends withheld notes is the one that pays, and that its key stands for from now on.
-    voucher.admit(office, token, id, made.filter(|_| !phone.wallet().is_withheld(id)))?;
+    voucher.admit(office, token, id, made.filter(|_| !phone.wallet().is_withheld(id)), now)?;
     Ok(phone.queue(vec![order]).map(|()| made.is_none())?)
 }
 

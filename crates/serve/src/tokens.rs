@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use tallyfern_wallet::phone::Store;
 use tallyfern_wallet::{PurseWish, Wallet};
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::{Secret, sha256};
@@ -12,10 +13,10 @@ use utoipa::ToSchema;
 
 use crate::office::Record;
 use crate::refusal::Code;
+use crate::spending::{Now, Spending};
 use crate::{Key, Office, Refusal, Time, Units};
 
 const MAX_TOKENS: usize = 1000;
-const HOUR_MS: u64 = 3_600_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -73,22 +74,6 @@ impl Record for Grant {
     const KIND: &'static str = "token";
 }
 
-/// By the token's name: what it has spent in each hour.
-#[derive(Default, Serialize, Deserialize)]
-struct Spent(BTreeMap<u64, Amount>);
-
-impl Record for Spent {
-    const KIND: &'static str = "spent";
-}
-
-/// By the token's name: each of its hours that lies ahead of the clock, and since which hour.
-#[derive(Default, Serialize, Deserialize)]
-struct Ahead(BTreeMap<u64, u64>);
-
-impl Record for Ahead {
-    const KIND: &'static str = "hours ahead";
-}
-
 /// By the token's name and an order's id: what the token was last charged for that order.
 #[derive(Serialize, Deserialize)]
 struct Charge {
@@ -143,14 +128,13 @@ impl Token {
         &self,
         office: &Office,
         total: Amount,
-        now: Time,
+        now: Now,
     ) -> Result<(), Refusal> {
         self.spent_with(office, total, now).map(drop)
     }
 
-    pub(crate) fn charge(&self, office: &Office, total: Amount, now: Time) -> Result<(), Refusal> {
-        self.follow_clock(office, now)?;
-        self.spent_with(office, total, now)?.map_or(Ok(()), |spent| office.put(&self.name, &spent))
+    pub(crate) fn charge(&self, office: &Office, total: Amount, now: Now) -> Result<(), Refusal> {
+        self.spent_with(office, total, now)?.map_or(Ok(()), |it| it.store(office, &self.name))
     }
 
     /// For an order that the wallet lacks, and that is about to be charged in full. After a crash or
@@ -160,18 +144,18 @@ impl Token {
         office: &Office,
         id: u64,
         total: Amount,
-        now: Time,
+        now: Now,
     ) -> Result<(), Refusal> {
         if self.daily_limit.is_none() {
             return Ok(());
         }
         let name = [&id.to_le_bytes(), self.name.as_ref()].concat();
         if let Some(earlier) = office.get::<Charge>(&name)? {
-            let Spent(mut hours) = office.get(&self.name)?.unwrap_or_default();
-            hours.entry(earlier.hour).and_modify(|it| *it = it.saturating_sub(earlier.total));
-            office.put(&self.name, &Spent(hours))?;
+            let mut spending = Spending::read(office, &self.name, now)?;
+            spending.take_back(earlier.total, earlier.hour);
+            spending.store(office, &self.name)?;
         }
-        office.put(name, &Charge { hour: now.unix_ms() / HOUR_MS, total })
+        office.put(name, &Charge { hour: now.hour(), total })
     }
 
     /// Notes are charged as they are spent. But bound ones stay locked when their purse is replaced,
@@ -186,7 +170,7 @@ impl Token {
             return Ok(());
         }
         self.check_payment(wish.amount)?;
-        self.check_charge(office, wish.amount, Time::now())?;
+        self.check_charge(office, wish.amount, Now::of(wallet))?;
         let Some(Units(most)) = self.daily_limit else { return Ok(()) };
         let name = |payee: Option<Payee>| payee.map(|it| hex::encode(it.payment_key.0));
         let (mut locked, own) = (BTreeMap::<_, Amount>::new(), name(wish.payee));
@@ -213,54 +197,39 @@ impl Token {
         office: &Office,
         total: Amount,
         time: Time,
+        now: Now,
     ) -> Result<(), Refusal> {
-        let hour = time.unix_ms() / HOUR_MS;
-        if self.daily_limit.is_none() || hour + 24 < Time::now().unix_ms() / HOUR_MS {
+        if self.daily_limit.is_none() {
             return Ok(());
         }
-        let Spent(mut hours) = office.get(&self.name)?.unwrap_or_default();
-        *hours.entry(hour).or_default() += total;
-        office.put(&self.name, &Spent(hours))
+        let mut spending = Spending::read(office, &self.name, now)?;
+        spending.add(total, time);
+        spending.store(office, &self.name)
     }
 
-    /// What a fast clock has dated counts for a day from when that is put right.
-    pub(crate) fn follow_clock(&self, office: &Office, now: Time) -> Result<(), Refusal> {
-        let Spent(mut hours) = office.get(&self.name)?.unwrap_or_default();
-        let (Ahead(known), hour) =
-            (office.get(&self.name)?.unwrap_or_default(), now.unix_ms() / HOUR_MS);
-        let since = |later| known.get(later).map_or(hour, |&it| hour.min(it));
-        let mut ahead =
-            BTreeMap::from_iter(hours.range(hour + 1..).map(|(it, _)| (*it, since(it))));
-        for (over, _) in ahead.extract_if(.., |_, since| *since + 24 < hour) {
-            hours.remove(&over);
-        }
-        if ahead == known {
-            return Ok(());
-        }
-        office.put(&self.name, &Spent(hours))?;
-        office.put(&self.name, &Ahead(ahead))
+    /// Gives a height to the charges that were made with none, and forgets those that have ended.
+    pub(crate) fn follow_clock(&self, office: &Office, now: Now) -> Result<(), Refusal> {
+        Spending::read(office, &self.name, now)?.store(office, &self.name)
     }
 
-    /// An hour counts until all of it is over 24 hours ago. `None` if there is no limit.
+    /// `None` if there is no limit.
     fn spent_with(
         &self,
         office: &Office,
         total: Amount,
-        now: Time,
-    ) -> Result<Option<Spent>, Refusal> {
+        now: Now,
+    ) -> Result<Option<Spending>, Refusal> {
         let Some(Units(most)) = self.daily_limit else { return Ok(None) };
-        let Spent(mut hours) = office.get(&self.name)?.unwrap_or_default();
-        let hour = now.unix_ms() / HOUR_MS;
-        hours.retain(|earlier, _| earlier + 24 >= hour);
-        let left = most.saturating_sub(hours.values().sum());
+        let mut spending = Spending::read(office, &self.name, now)?;
+        let left = most.saturating_sub(spending.total());
         if total > left {
             let cause = format!(
                 "this needs {total} with fees, and {left} is left of the token's daily limit"
             );
             return Err(Refusal::new(Code::OverLimit, cause));
         }
-        *hours.entry(hour).or_default() += total;
-        Ok(Some(Spent(hours)))
+        spending.add(total, now.time());
+        Ok(Some(spending))
     }
 }
 
@@ -286,6 +255,20 @@ pub(crate) fn list(office: &Office) -> Result<Vec<Token>, Refusal> {
 pub(crate) fn statuses(office: &Office) -> Result<Vec<TokenStatus>, Refusal> {
     let status = |Grant(_, token, is_off)| TokenStatus { token, is_off };
     Ok(office.all()?.into_iter().map(status).collect())
+}
+
+pub(crate) fn follow_clock(office: &Office, store: &Store) -> Result<(), Refusal> {
+    let mut known = None;
+    for token in list(office)? {
+        if Spending::has_any(office, &token.name)? {
+            let now = match known {
+                Some(now) => now,
+                None => *known.insert(Now::new(store.stamp()?, store.directory()?.block_ms)),
+            };
+            token.follow_clock(office, now)?;
+        }
+    }
+    Ok(())
 }
 
 /// The hashes of those that are on.
@@ -347,6 +330,7 @@ pub(crate) fn no_token() -> Refusal {
 mod tests {
     use super::*;
     use crate::office::tests::office;
+    use crate::spending::tests::minute;
     use crate::vouchers::Voucher;
 
     #[test]
@@ -358,8 +342,7 @@ mod tests {
             ..Token::owner()
         };
         let charge = |token: &Token, id, total, hour: u64| {
-            let (voucher, now) =
-                (Voucher { total, ..Voucher::default() }, Time::from_unix_ms(hour * HOUR_MS));
+            let (voucher, now) = (Voucher { total, ..Voucher::default() }, minute(hour * 60));
             office
                 .transact(|| token.charge(&office, voucher.put(&office, token, id, now)?, now))
                 .is_ok()
@@ -371,23 +354,10 @@ mod tests {
     }
 
     #[test]
-    fn a_charge_under_a_fast_clock_ends_a_day_after_the_clock_is_put_right() {
-        let (office, _folder) = office();
-        let token = Token { daily_limit: Some(Units(100)), ..Token::owner() };
-        let charge = |total, day: u64| {
-            token.charge(&office, total, Time::from_unix_ms(day * 24 * HOUR_MS)).is_ok()
-        };
-        assert!(charge(90, 365) && charge(10, 0));
-        assert!(charge(100, 3), "the charge still counts");
-    }
-
-    #[test]
     fn no_24_hours_see_more_than_the_daily_limit() {
         let (office, _folder) = office();
         let token = Token { daily_limit: Some(Units(100)), ..Token::owner() };
-        let charge = |total, minute: u64| {
-            token.charge(&office, total, Time::from_unix_ms(minute * 60_000)).is_ok()
-        };
+        let charge = |total, at: u64| token.charge(&office, total, minute(at)).is_ok();
         assert!(charge(60, 6059) && !charge(41, 6060) && charge(40, 6060));
         assert!(!charge(1, 6059 + 24 * 60 - 1), "the first charge is not yet a day old");
         assert!(!charge(1, 0), "a clock that is set back frees nothing");

@@ -113,16 +113,18 @@ impl AmountText {
 pub struct Time(u64);
 
 impl Time {
-    pub fn now() -> Self {
-        SystemTime::now().into()
-    }
-
     pub fn from_unix_ms(unix_ms: u64) -> Self {
         Self(unix_ms.min(LAST_DATE_MS))
     }
 
     pub fn unix_ms(self) -> u64 {
         self.0
+    }
+}
+
+impl From<tallyfern_wallet::Date> for Time {
+    fn from(date: tallyfern_wallet::Date) -> Self {
+        Self::from_unix_ms(date.unix_ms())
     }
 }
 

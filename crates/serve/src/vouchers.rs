@@ -8,6 +8,7 @@ use tallyfern_wire::Amount;
 use crate::office::Record;
 use crate::payments::Names;
 use crate::refusal::Code;
+use crate::spending::Now;
 use crate::tokens::Token;
 use crate::{Office, Refusal, Time};
 
@@ -39,9 +40,9 @@ impl Voucher {
         token: &Token,
         id: u64,
         made: Option<Time>,
+        now: Now,
     ) -> Result<(), Refusal> {
         let Some(made) = made else {
-            let now = Time::now();
             token.check_payment(self.total)?;
             return token.charge(office, self.put(office, token, id, now)?, now);
         };
@@ -49,7 +50,7 @@ impl Voucher {
             Some(it) => {
                 Err(Refusal::new(Code::KeyTaken, format!("this key was used before, with {it}")))
             }
-            None => self.put_if_lost(office, token, id, made),
+            None => self.put_if_lost(office, token, id, made, now),
         }
     }
 
@@ -69,12 +70,13 @@ impl Voucher {
         token: &Token,
         id: u64,
         time: Time,
+        now: Now,
     ) -> Result<(), Refusal> {
         if Self::get(office, id)?.is_some() {
             return Ok(());
         }
         office.put(id.to_le_bytes(), self)?;
-        token.charge_late(office, self.total, time)
+        token.charge_late(office, self.total, time, now)
     }
 
     /// Gives what `token` is to be charged for it `now`.
@@ -83,7 +85,7 @@ impl Voucher {
         office: &Office,
         token: &Token,
         id: u64,
-        now: Time,
+        now: Now,
     ) -> Result<Amount, Refusal> {
         office.put(id.to_le_bytes(), self)?;
         token.replace_charge(office, id, self.total, now).map(|()| self.total)

@@ -108,7 +108,8 @@ impl Webhook {
     fn post(&self, agent: &Agent, events: &Events) -> Result<(), String> {
         let body = serde_json::to_string(events).expect("events are plain data");
         let id = format!("msg_{}", hex::encode(&sha256(body.as_bytes())[..16]));
-        let timestamp = Time::now().unix_ms() / 1000;
+        #[allow(clippy::disallowed_methods, reason = "its receiver often shares this clock")]
+        let timestamp = Time::from(std::time::SystemTime::now()).unix_ms() / 1000;
         let key = hmac::Key::new(hmac::HMAC_SHA256, &self.secret.0);
         let signature = hmac::sign(&key, format!("{id}.{timestamp}.{body}").as_bytes());
         let request = (agent.post(&self.url).content_type("application/json"))

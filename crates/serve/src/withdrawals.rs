@@ -8,6 +8,7 @@ use utoipa::ToSchema;
 
 use crate::history::Transfer;
 use crate::payments::{Names, absence};
+use crate::spending::Now;
 use crate::tokens::Token;
 use crate::values::AmountText;
 use crate::vouchers::Voucher;
@@ -40,7 +41,8 @@ pub fn put(
     let stored = phone.store().dated_withdrawal(id)?.map(|(at_ms, _)| Time::from_unix_ms(at_ms));
     let voucher =
         Voucher { names: Names::of_key(key), total: amount + SPLICE_FEE, ..Voucher::default() };
-    voucher.admit(office, token, id, stored.or((!is_new).then(Time::now)))?;
+    let now = Now::of(phone.wallet());
+    voucher.admit(office, token, id, stored.or((!is_new).then(|| now.time())), now)?;
     Ok(phone.queue_withdrawal(id, amount, to).map(|()| is_new)?)
 }
 

@@ -2,6 +2,7 @@
 
 use crate::records::calendar::{Calendar, Date, ToldDate};
 use crate::records::clocks::{Boot, Clocks};
+use crate::records::stamp::Stamp;
 
 #[derive(Default)]
 pub(crate) struct Context {
@@ -10,6 +11,8 @@ pub(crate) struct Context {
     boot: Option<(Boot, u64)>,
     /// The driver stores it. Without one, the date is the wall clock's.
     calendar: Calendar,
+    /// The date of the history's last line, while the calendar's is unchecked.
+    last_line_ms: u64,
     /// The relay's, until the driver has weighed it.
     told_date: Option<ToldDate>,
     online_since_ms: Option<u64>,
@@ -34,8 +37,28 @@ impl Context {
         self.calendar.date(self.clocks())
     }
 
+    /// What a new line of the history gets. It is never before the last line's.
+    pub fn lines_date(&self) -> Date {
+        self.date().max(Date::of_line(self.last_line_ms))
+    }
+
     pub fn date_ms(&self) -> u64 {
-        self.date().unix_ms()
+        self.lines_date().unix_ms()
+    }
+
+    /// It has no height.
+    pub fn stamp(&self) -> Stamp {
+        Stamp::new(self.clocks(), self.calendar, None)
+    }
+
+    /// Whether the date is in doubt, and a relay's word may yet settle that. The word comes before
+    /// the welcome, if at all.
+    pub fn awaits_date(&self, is_welcomed: bool) -> bool {
+        self.calendar.is_in_doubt(self.clocks()) && (!is_welcomed || self.told_date.is_some())
+    }
+
+    pub fn set_last_line(&mut self, dated_ms: u64) {
+        self.last_line_ms = dated_ms;
     }
 
     pub fn calendar(&self) -> Calendar {

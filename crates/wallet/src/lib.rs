@@ -81,6 +81,8 @@
 //! towers its record, and `collect/end_claim` shows how it ended. A restore begins in
 //! `restore/recover_channel`.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod account;
 mod backoff;
 mod borrows;
@@ -131,4 +133,5 @@ pub use records::payment::{Direction, Payment};
 pub use records::phase::CloseReport;
 pub use records::purchase::Purchase;
 pub use records::purse::{LostNotes, PaidInNotes, PurseError, PurseSummary, PurseWish};
+pub use records::stamp::Stamp;
 pub use wallet::Wallet;

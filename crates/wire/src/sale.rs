@@ -78,6 +78,8 @@ pub struct Bill {
     seal: [u8; 8],
 }
 
+pub type OrderIdentity = (OrderName, Amount);
+
 impl Bill {
     pub fn new(
         payment_key: &DhKey,
@@ -104,6 +106,15 @@ impl Bill {
 
     pub fn expires(&self) -> Option<Moment> {
         self.expires
+    }
+
+    /// What tells a payee's orders apart. A restored payee that repeats an order signs a later expiry.
+    pub fn identity(&self) -> OrderIdentity {
+        (self.order.clone(), self.amount)
+    }
+
+    pub fn is_for_order_of(&self, other: &Self) -> bool {
+        self.identity() == other.identity()
     }
 
     pub fn has_expired(&self, now: Moment) -> bool {

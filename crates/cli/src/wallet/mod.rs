@@ -1,5 +1,7 @@
 //! `wallet`: a phone on the command line.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod allowing;
 mod batch;
 mod chain;

@@ -8,7 +8,6 @@ use clap::{Args, ValueEnum};
 use serde::Serialize;
 use tallyfern_wallet::phone::{Phone, Store, asked_time, payee_name};
 use tallyfern_wallet::{Profile, Span, Wallet};
-use tallyfern_wire::directory::Directory;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::name::{Card, Certificate, KnownName, Name};
 use tallyfern_wire::sale::OrderName;
@@ -124,7 +123,7 @@ pub fn show(wallet: &Wallet, printer: &Printer) -> anyhow::Result<()> {
     let Profile { card, pays_anonymously, .. } = wallet.profile();
     let certificate = card.as_ref().and_then(|it| it.certificate);
     printer.line(&Line::Naming(Naming::Name {
-        name: payee_name(&wallet.invoice(), wallet.directory()),
+        name: payee_name(&wallet.invoice(), wallet.directory(), wallet.date()),
         certified_until: certificate.map(|it| time(it.until().unix_ms())),
         payments: if *pays_anonymously { Payments::Anonymous } else { Payments::Open },
     }));
@@ -151,9 +150,12 @@ fn unchecked(number: impl fmt::Display, since: &str) -> String {
 }
 
 /// A plain invoice says nothing of its payee, and gets no line.
-pub fn introduce(invoice: &Invoice, is_checked: bool, directory: &Directory, printer: &Printer) {
-    let (name, order) =
-        (payee_name(invoice, directory), invoice.bill().map(|it| it.order().clone()));
+pub fn introduce(invoice: &Invoice, is_checked: bool, wallet: &Wallet, printer: &Printer) {
+    let directory = wallet.directory();
+    let (name, order) = (
+        payee_name(invoice, directory, wallet.date()),
+        invoice.bill().map(|it| it.order().clone()),
+    );
     let asked_seconds = asked_time(invoice, directory).map(Span::seconds);
     if name.is_some() || order.is_some() || asked_seconds.is_some() {
         let number = invoice.listing().map(|it| it.number().to_string());
@@ -177,7 +179,8 @@ pub async fn confirm(
     }
     let store = open_store()?;
     let (request, directory) = (request_to_show(&store, &text, options).await?, store.directory()?);
-    let name = payee_name(&request.invoice, &directory).map(|it| format!(" to {it}"));
+    let name =
+        payee_name(&request.invoice, &directory, store.date()?).map(|it| format!(" to {it}"));
     let asked = asked_time(&request.invoice, &directory).filter(|_| !options.from_purse);
     let asked = asked.map(|it| format!(", held for at least {it} unless it is collected"));
     if name.is_none() && asked.is_none() {

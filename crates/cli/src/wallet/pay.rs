@@ -39,7 +39,7 @@ pub async fn pay(mut online: Online<'_>, input: &str, options: &Pay) -> anyhow::
     let is_repeat = online.phone.sent(id)?.is_some();
     if !is_repeat {
         online.phone.wallet().check_listing(&invoice)?;
-        introduce(&invoice, is_checked, online.phone.directory(), online.printer);
+        introduce(&invoice, is_checked, online.phone.wallet(), online.printer);
     }
     if !is_repeat && !options.from_purse {
         let fee = online.phone.wallet().fee(amount);

@@ -69,7 +69,8 @@ async fn quote(
         let lifetime = lifetime.for_payee(&order.invoice, phone.directory());
         Ok(Quote {
             payee: hex::encode(order.invoice.payee.payment_key.0),
-            payee_name: payee_name(&order.invoice, phone.directory()).map(Into::into),
+            payee_name: payee_name(&order.invoice, phone.directory(), phone.wallet().date())
+                .map(Into::into),
             order: order.invoice.bill().map(|bill| bill.order().into()),
             amount,
             memo: order.memo,

@@ -21,6 +21,7 @@ use crate::desk::Desk;
 use crate::office::Record;
 use crate::payments::{self, Names, Status, Terms};
 use crate::seat::SharedPhone;
+use crate::spending::Now;
 use crate::tokens::Right::{Read, Receive, Spend};
 use crate::tokens::Token;
 use crate::values::AmountText;
@@ -223,7 +224,7 @@ fn sell(
     if made.is_none() {
         // Before the notes are spent, so that a crash cannot lift a limit.
         let voucher = voucher(phone.fee_from_purse(&order)?);
-        office.transact(|| voucher.admit(office, token, id, None))?;
+        office.transact(|| voucher.admit(office, token, id, None, Now::of(phone.wallet())))?;
     } else if phone.wallet().paid_in_notes(id).is_none()
         && !status(phone)?.has_failed()
         && let Some(first) = office.get(id.to_le_bytes())?
@@ -234,7 +235,11 @@ fn sell(
     let (code, fee) = (paid.code.to_string(), Units(paid.fee));
     let notes = Notes { code, fee, bound: paid.is_bound, status: status(phone)? };
     office.transact(|| {
-        made.map_or(Ok(()), |made| voucher(paid.fee).put_if_lost(office, token, id, made))?;
+        made.map_or(
+            Ok(()),
+            |made| voucher(paid.fee).put_if_lost(office, token, id, made),
+            Now::of(phone.wallet()),
+        )?;
         office.put(id.to_le_bytes(), &notes).map(|()| notes)
     })
 }

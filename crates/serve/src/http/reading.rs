@@ -254,10 +254,10 @@ async fn get_events(
     Query(EventPage { after, consumer, limit, wait }): Query<EventPage>,
 ) -> Result<Json<Events>, Refusal> {
     token.needs_any(&[Read])?;
-    let look = move |office: &Office, _: &_| {
+    let look = move |office: &Office, store: &_| {
         let cursor = match (after, &consumer) {
             (None, Some(name)) => Consumers::of(office, &token)?.cursor(name),
-            _ => Cursor { after: after.map_or(0, |it| it.0) }.checked(office)?,
+            _ => Cursor { after: after.map_or(0, |it| it.0) }.checked(office, store)?,
         };
         office.events(cursor.after, limit.0)
     };
@@ -290,7 +290,10 @@ async fn put_consumer(
     Body(cursor): Body<Cursor>,
 ) -> Result<Json<Cursor>, Refusal> {
     token.needs_any(&[Read])?;
-    desk.with_clerk(move |office, _| consumers::set(office, &token, &name, Some(cursor))).await?;
+    desk.with_clerk(move |office, store| {
+        consumers::set(office, store, &token, &name, Some(cursor))
+    })
+    .await?;
     Ok(Json(cursor))
 }
 
@@ -305,6 +308,7 @@ async fn delete_consumer(
     Path(name): Path<Key>,
 ) -> Result<StatusCode, Refusal> {
     token.needs_any(&[Read])?;
-    desk.with_clerk(move |office, _| consumers::set(office, &token, &name, None)).await?;
+    desk.with_clerk(move |office, store| consumers::set(office, store, &token, &name, None))
+        .await?;
     Ok(StatusCode::NO_CONTENT)
 }

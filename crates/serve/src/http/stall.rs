@@ -133,7 +133,7 @@ impl Accepted {
             reference: it.face.hash.reference().to_string(),
             amount: Units(it.face.amount),
             memo: it.memo.clone(),
-            collect_by: Time::from_unix_ms(wallet.collect_by(it).unix_ms()),
+            collect_by: wallet.collect_by(it).into(),
             confirmed: it.is_confirmed,
             clock_unchecked: it.presumed_ms().map(Time::from_unix_ms),
         }

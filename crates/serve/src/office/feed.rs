@@ -61,8 +61,8 @@ impl Office {
     }
 
     /// No event so far has had a higher number, in this office or in one that was lost.
-    pub(crate) fn highest_number(&self) -> Result<u64, Refusal> {
-        Ok(self.last_event()?.max(number_at(Time::now())))
+    pub(crate) fn highest_number(&self, now: Time) -> Result<u64, Refusal> {
+        Ok(self.last_event()?.max(number_at(now)))
     }
 
     /// Forgets the oldest events, up to the first one from `time` or later.

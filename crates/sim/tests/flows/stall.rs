@@ -65,9 +65,16 @@ fn a_cancelled_payment_is_paid_only_if_its_relay_had_saved_it() {
 
 #[test]
 fn the_outbox_keeps_a_payment_for_a_day_whichever_way_the_clock_goes() {
-    for (hours, is_sent) in [(23, true), (25, false), (-25, false)] {
+    // Within one boot the wait is measured. These relays tell no date, so after one the clock counts.
+    let rebooted = [(23, true), (25, false), (-25, false)].map(|it| (true, it));
+    for (reboots, (hours, is_sent)) in
+        rebooted.into_iter().chain([25, -25].map(|it| (false, (it, true))))
+    {
         let mut world = World::new(Shape::default());
         world.pay(BUYER, TRADER, AMOUNT, LONG).unwrap();
+        if reboots {
+            world.reboot_phone(BUYER, None);
+        }
         world.shift_clock(BUYER, hours * HOUR_MS);
         visit(&mut world, BUYER);
         assert_eq!(shown!(world, BUYER, Saved), usize::from(is_sent));

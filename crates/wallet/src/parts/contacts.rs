@@ -10,6 +10,7 @@ use tallyfern_wire::registrar::{Listed, Listing};
 use tallyfern_wire::request::PaymentRequest;
 
 use crate::parts::stored::Stored;
+use crate::records::calendar::Date;
 use crate::records::lookup::MAX_CONTACTS;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,8 +110,8 @@ impl Contacts {
 }
 
 impl StoredContacts {
-    pub fn set(&mut self, number: Number, contact: Option<Contact>, now_ms: u64) {
-        let set_ms = self.0.get(&number).map_or(0, |it| it.set_ms + 1).max(now_ms);
+    pub fn set(&mut self, number: Number, contact: Option<Contact>, now: Date) {
+        let set_ms = self.0.get(&number).map_or(0, |it| it.set_ms + 1).max(now.unix_ms());
         self.edit().0.insert(number, DatedContact { set_ms, contact });
         let mut removed = Vec::from_iter(self.dated().filter(|it| it.1.contact.is_none()));
         removed.sort_by_key(|it| std::cmp::Reverse(it.1.set_ms));

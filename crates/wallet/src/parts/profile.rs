@@ -7,6 +7,7 @@ use tallyfern_wire::sale::Details;
 use tallyfern_wire::{Height, Reference, upgrade};
 
 use crate::parts::stored::Stored;
+use crate::records::calendar::Date;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile {
@@ -50,8 +51,8 @@ pub(crate) struct DatedProfile {
 pub(crate) type StoredProfile = Stored<DatedProfile>;
 
 impl StoredProfile {
-    pub fn set(&mut self, profile: Profile, now_ms: u64) {
-        *self.edit() = DatedProfile { set_ms: now_ms.max(self.set_ms + 1), profile };
+    pub fn set(&mut self, profile: Profile, now: Date) {
+        *self.edit() = DatedProfile { set_ms: now.unix_ms().max(self.set_ms + 1), profile };
     }
 
     /// From the diary or a backup.

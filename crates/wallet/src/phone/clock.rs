@@ -62,6 +62,7 @@ pub(super) fn boot() -> Boot {
     Boot::new(*ID, uptime.as_millis() as u64)
 }
 
+#[allow(clippy::disallowed_methods, reason = "timers and the calendar count from this reading")]
 fn wall_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }

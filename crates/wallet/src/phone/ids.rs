@@ -129,12 +129,8 @@ impl Phone {
     /// the lost phone knew is then paid again. Show the user the doubts: no later one is overruled.
     pub fn allow_orders(&mut self, count: u32) -> Result<Doubts, Error> {
         self.wallet.check_writer()?;
-        let doubts = self.wallet.doubts();
-        self.wallet.parts.diary.grants_mut().allow_orders(
-            count,
-            doubts.clone(),
-            self.clock.unix_ms(),
-        );
+        let (doubts, now) = (self.wallet.doubts(), self.wallet.date());
+        self.wallet.parts.diary.grants_mut().allow_orders(count, doubts.clone(), now);
         self.finish_turn().map(|()| doubts)
     }
 

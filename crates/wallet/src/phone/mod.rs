@@ -475,6 +475,7 @@ impl Phone {
             .inspect_err(|_| self.write_failed = true)?;
         self.wallet.note_revisions(revisions, &mut turn);
         let booked = Booked { books: Some(&books).filter(|it| **it != self.books), transfers };
+        self.note_first_lines(&turn, transfers).inspect_err(|_| self.write_failed = true)?;
         self.store_turn(&turn, &booked, extras, now_ms)
             .inspect_err(|_| self.write_failed = true)?;
         self.books = books;

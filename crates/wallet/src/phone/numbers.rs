@@ -176,7 +176,7 @@ impl Phone {
         }
         for (&number, found) in &payees.looked_up {
             if matches!(found, Ok(_) | Err(LookupError::Unlisted(_))) {
-                self.wallet.note_lookup(number, found.as_ref().ok(), self.clock.unix_ms());
+                self.wallet.note_lookup(number, found.as_ref().ok(), self.wallet.date());
             }
         }
         self.store_queued()
@@ -191,14 +191,14 @@ impl Phone {
     /// `invoice` is one that a look-up has given. The next sync backs the contact up.
     pub fn save_contact(&mut self, invoice: &Invoice) -> Result<(), Error> {
         self.wallet.check_writer()?;
-        self.wallet.save_contact(invoice, self.clock.unix_ms())?;
+        self.wallet.save_contact(invoice, self.wallet.date())?;
         self.store_queued()
     }
 
     /// Safe to repeat.
     pub fn remove_contact(&mut self, number: Number) -> Result<(), Error> {
         self.wallet.check_writer()?;
-        self.wallet.remove_contact(number, self.clock.unix_ms());
+        self.wallet.remove_contact(number, self.wallet.date());
         self.store_queued()
     }
 }

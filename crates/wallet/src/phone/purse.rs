@@ -99,6 +99,11 @@ impl Phone {
     pub fn fee_from_purse(&mut self, order: &Order) -> Result<Amount, Error> {
         _ = self.check_ids([order.into()])?;
         self.check_purchases(std::slice::from_ref(order))?;
+        // Notes are spent at once, and cannot wait for the relay's date.
+        if let Some(bill) = order.invoice.bill() {
+            super::sales::check_is_open(bill, self.wallet.likely_date())?;
+        }
+        self.tell_time();
         match self.wallet.fee_from_purse(order) {
             Err(lack @ (PurseError::Empty | PurseError::Short(_))) => {
                 self.wallet.check_pass_for_purse(order.amount)?;

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use tallyfern_wire::Amount;
+use tallyfern_wire::sale::Bill;
 
 use super::{Error, Phone};
 use crate::records::address::Address;
@@ -67,7 +68,7 @@ impl Phone {
         let new = Vec::from_iter(unstored.into_iter().filter(|it| places.contains_key(&it.id)));
         let permit = self.check_ids(new.iter().map(ask))?;
         self.check_purchases(&new)?;
-        self.wallet.parts.context.set_time(self.clock.unix_ms());
+        self.tell_time();
         self.wallet.pay_all(new)?;
         self.spend(permit);
         repeats.into_iter().for_each(|id| self.wallet.parts.purses.resume(id));
@@ -116,7 +117,8 @@ impl Phone {
 
 fn check_is_repeat(sent: &Outgoing, order: &Order) -> Result<(), Error> {
     let has_same_terms = (sent.price(), &sent.memo) == (order.amount, &order.memo)
-        && sent.purchase.slip.bill() == order.invoice.bill();
+        && sent.purchase.slip.bill().map(Bill::identity)
+            == order.invoice.bill().map(Bill::identity);
     match sent.is_to(&order.invoice.payee) {
         Some(true) if has_same_terms => Ok(()),
         None if has_same_terms => Err(Error::IdUnchecked(order.id)),

@@ -16,6 +16,7 @@ use tallyfern_wire::{Amount, Height, PaymentHash, RefundToken, StateNumber, Tag,
 use crate::borrows::PaymentsQuery;
 use crate::parts::towers::heights::Reckoning;
 use crate::records::coins::Wish;
+use crate::records::handling::Timeliness;
 use crate::records::home::{Claims, Home, Line, MAX_OWED_RECORDS};
 use crate::records::orders::{Order, PayError, Update};
 use crate::records::outgoing::{Expiry, Outgoing, OutgoingStage};
@@ -158,12 +159,20 @@ impl<'a> PaymentsQuery<'a> {
 
     /// The queued payments that the balance covers, beside those `offered` already.
     pub fn offerable(&self, home: &Home, offered: &BTreeSet<PaymentHash>) -> Vec<PaymentHash> {
+        let is_welcomed = self.link.session().is_some_and(|it| it.is_welcomed());
+        let awaits_date = |sent: &Outgoing| {
+            self.context.awaits_date(is_welcomed)
+                && !offered.contains(&sent.face.hash)
+                && sent.handling.timeliness(sent.purchase.slip.bill(), self.context, is_welcomed)
+                    == Timeliness::Unknown
+        };
         let unproposed = |sent: &Outgoing| {
             self.channels.is_unsigned(sent)
                 && sent.outcome.is_none()
                 && sent.line == home.line
                 && !sent.is_being_called_off()
                 && !self.is_put_aside(sent)
+                && !awaits_date(sent)
         };
         let (offered, waiting): (Vec<_>, Vec<_>) =
             self.outgoing.select(unproposed).into_iter().partition(|hash| offered.contains(hash));

@@ -134,6 +134,6 @@ impl Accepted {
     }
 
     pub fn is_for(&self, bill: &Bill) -> bool {
-        self.slip.bill() == Some(bill)
+        self.slip.bill().is_some_and(|it| it.is_for_order_of(bill))
     }
 }

@@ -25,10 +25,16 @@ const AGREEMENT_KEPT_MS: u64 = 86_400_000;
 pub struct Date(u64);
 
 impl Date {
+    /// For a row of the history, which the calendar has dated.
+    pub(crate) fn of_line(created_ms: u64) -> Self {
+        Self(created_ms)
+    }
+
     pub fn unix_ms(self) -> u64 {
         self.0
     }
 
+    #[allow(clippy::disallowed_methods, reason = "it is the calendar's")]
     pub fn moment(self) -> Moment {
         Moment::of_ms(self.0)
     }
@@ -74,6 +80,10 @@ impl ToldDate {
         (EARLIEST_TRUE_MS..LATEST_TRUE_MS).contains(&unix_ms).then_some(Self { unix_ms, heard })
     }
 
+    fn walls_error_ms(self) -> i64 {
+        self.heard.unix_ms().wrapping_sub(self.unix_ms).cast_signed()
+    }
+
     fn earliest_ms(self, now: Clocks) -> u64 {
         self.unix_ms.saturating_add(now.uptime_since(self.heard))
     }
@@ -97,6 +107,20 @@ impl ToldDate {
 impl Calendar {
     pub fn date(self, now: Clocks) -> Date {
         Date(self.date_ms(now))
+    }
+
+    /// The true date is no earlier, once one has been told.
+    pub fn earliest(self, now: Clocks) -> Date {
+        Date(self.earliest_ms(now).unwrap_or(now.unix_ms()))
+    }
+
+    /// For what cannot wait for the next word. Within one boot, a clock that has jumped has more
+    /// often been set than been paused.
+    pub fn likely(self, now: Clocks) -> Date {
+        match self.told.is_some_and(|it| now.within_boot_since(it.heard).is_some()) {
+            true => self.earliest(now),
+            false => self.date(now),
+        }
     }
 
     /// The date of any reading, if the boot clock has measured all the time between it and the word.
@@ -155,7 +179,10 @@ impl Calendar {
         let is_due = self.agreed.is_none_or(|it| date_ms > it.unix_ms + AGREEMENT_KEPT_MS);
         if let Some(height) = height.filter(|_| date_ms == wall_ms && is_due) {
             *self = Self { told: Some(told), agreed: Some(Agreement { unix_ms: date_ms, height }) };
-        } else if self.measured_date_ms(now).is_none_or(|it| it.abs_diff(date_ms) > DRIFT_MS) {
+        } else if self.measured_date_ms(now).is_none_or(|it| it.abs_diff(date_ms) > DRIFT_MS)
+            // After a reboot, the date counts on from how the wall clock stood at the word.
+            || self.told.is_some_and(|it| it.walls_error_ms().abs_diff(told.walls_error_ms()) > DRIFT_MS)
+        {
             self.told = Some(told);
         }
     }

@@ -31,7 +31,7 @@ impl Boot {
 }
 
 /// Both clocks, read together. Releases up to 0.8.0 read no boot clock.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Clocks {
     unix_ms: u64,
     boot: Option<Boot>,
@@ -72,6 +72,13 @@ impl Clocks {
     /// With the wall clock's reading replaced.
     pub fn dated(self, unix_ms: u64) -> Self {
         Self { unix_ms, ..self }
+    }
+
+    /// `None` unless both readings are certainly of one boot.
+    pub fn within_boot_since(self, then: Self) -> Option<u64> {
+        let (boot, earlier) = self.boot.zip(then.boot)?;
+        let is_certain = boot.id.is_some() || self.since(then).is_some_and(Elapsed::is_measured);
+        boot.since(earlier).filter(|_| is_certain)
     }
 
     /// The time for which the boot clock vouches.

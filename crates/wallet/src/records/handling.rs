@@ -6,7 +6,13 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::payment::ticket::PaymentTicket;
 use tallyfern_wire::phone::Rejection;
+use tallyfern_wire::sale::Bill;
 use tallyfern_wire::upgrade;
+
+use crate::context::Context;
+use crate::records::calendar::Date;
+use crate::records::clocks::Elapsed;
+use crate::records::stamp::Stamp;
 
 const DAY: Duration = Duration::from_secs(86_400);
 
@@ -20,7 +26,7 @@ pub struct Wishes {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Handling {
-    /// By the phone's clock, from the payment's first turn.
+    /// The wall clock's reading at the payment's first turn, if an earlier release took that.
     queued_ms: Option<u64>,
     send_within: Option<Duration>,
     called_off: Option<Rejection>,
@@ -32,6 +38,18 @@ pub(crate) struct Handling {
     /// The phone has seen a block past its expiry while it was still saved.
     #[serde(with = "upgrade::added_since_0_7")]
     has_outlived_expiry: bool,
+    /// The payment's first turn.
+    #[serde(with = "upgrade::added_since_0_9")]
+    queued: Option<Box<Stamp>>,
+}
+
+/// Whether a queued payment may still be sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Timeliness {
+    InTime,
+    Stale,
+    /// Only the relay's date can tell. Until then it is neither offered nor rejected.
+    Unknown,
 }
 
 impl Handling {
@@ -48,20 +66,44 @@ impl Handling {
         self.send_within = send_within.or(self.send_within);
     }
 
-    /// Whether its wait has yet to begin, or has lasted too long.
-    pub fn is_due(&self, now_ms: u64, has_order_expired: bool) -> bool {
-        // A clock that has gone far back says nothing of how long the payment has waited.
-        let waited = self.queued_ms.map(|it| Duration::from_millis(it.abs_diff(now_ms)));
-        self.called_off.is_none()
-            && waited.is_none_or(|it| has_order_expired || it > self.send_within.unwrap_or(DAY))
+    /// `bill` is of the order that it pays. `is_welcomed` if a session with the relay has begun.
+    pub fn timeliness(
+        &self,
+        bill: Option<&Bill>,
+        context: &Context,
+        is_welcomed: bool,
+    ) -> Timeliness {
+        let now = context.stamp();
+        let (least_ms, waited) = match (&self.queued, self.queued_ms) {
+            (Some(then), _) => (now.least_ms_since(**then, 0), now.since(**then)),
+            (None, Some(ms)) => {
+                let by_date = now.date().unix_ms().abs_diff(ms);
+                (0, Elapsed::Presumed(by_date.min(context.now_ms().abs_diff(ms))))
+            }
+            (None, None) => (0, Elapsed::Measured(0)),
+        };
+        let is_over = |waited_ms, date: Date| {
+            Duration::from_millis(waited_ms) > self.send_within.unwrap_or(DAY)
+                || bill.is_some_and(|it| it.has_expired(date.moment()))
+        };
+        let needs_date = !waited.is_measured() || bill.is_some_and(|it| it.expires().is_some());
+        if is_over(least_ms, context.calendar().earliest(context.clocks())) {
+            Timeliness::Stale
+        } else if needs_date && context.awaits_date(is_welcomed) {
+            Timeliness::Unknown
+        } else if is_over(waited.ms(), now.date()) {
+            Timeliness::Stale
+        } else {
+            Timeliness::InTime
+        }
     }
 
-    /// Only for one that is due.
-    pub fn pass_time(&mut self, now_ms: u64) {
-        match self.queued_ms {
-            None => self.queued_ms = Some(now_ms),
-            Some(_) => self.call_off(Rejection::Unsent),
-        }
+    pub fn has_begun_wait(&self) -> bool {
+        self.queued.is_some() || self.queued_ms.is_some()
+    }
+
+    pub fn begin_wait(&mut self, now: Stamp) {
+        self.queued = Some(now.into());
     }
 
     pub fn call_off(&mut self, reason: Rejection) {

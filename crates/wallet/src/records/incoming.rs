@@ -100,6 +100,10 @@ impl Incoming {
         counted_bill(self.face, &self.slip)
     }
 
+    pub fn is_for(&self, bill: &Bill) -> bool {
+        self.bill().is_some_and(|it| it.is_for_order_of(bill))
+    }
+
     /// Whether a phone with these words is known to have claimed this very amount.
     pub(crate) fn is_vouched(&self) -> bool {
         self.paid_from.is_some()

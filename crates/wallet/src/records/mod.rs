@@ -30,6 +30,7 @@ pub(crate) mod purse;
 pub(crate) mod receipts;
 pub(crate) mod repeats;
 pub(crate) mod revision;
+pub(crate) mod stamp;
 pub(crate) mod status;
 pub mod text;
 pub(crate) mod trail;

@@ -12,7 +12,8 @@ const PAYMENT: Format = Format::new(&[
     (3, Layout::Of062),
     (4, Layout::Of070),
     (5, Layout::Of080),
-    (6, Layout::Current),
+    (6, Layout::Of090),
+    (7, Layout::Current),
 ]);
 /// The field that version 2 added at the end of both directions, empty.
 const ADDED_SINCE_VERSION_1: [u8; 1] = [0];

@@ -4,6 +4,7 @@ use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::number::Number;
 
 use crate::parts::contacts::Contact;
+use crate::records::calendar::Date;
 use crate::records::lookup::{LookupError, MAX_CONTACTS};
 use crate::wallet::Wallet;
 
@@ -48,27 +49,23 @@ impl Wallet {
     }
 
     /// It takes the place of whoever had that number.
-    pub(crate) fn save_contact(
-        &mut self,
-        invoice: &Invoice,
-        now_ms: u64,
-    ) -> Result<(), LookupError> {
+    pub(crate) fn save_contact(&mut self, invoice: &Invoice, now: Date) -> Result<(), LookupError> {
         let number = self.check_signer(invoice)?;
         if self.contact(number).is_none() && self.contacts().count() >= MAX_CONTACTS {
             return Err(LookupError::TooManyContacts);
         }
-        self.parts.contacts.set(number, Contact::of(invoice), now_ms);
+        self.parts.contacts.set(number, Contact::of(invoice), now);
         Ok(())
     }
 
-    pub(crate) fn remove_contact(&mut self, number: Number, now_ms: u64) {
+    pub(crate) fn remove_contact(&mut self, number: Number, now: Date) {
         if self.contact(number).is_some() {
-            self.parts.contacts.set(number, None, now_ms);
+            self.parts.contacts.set(number, None, now);
         }
     }
 
     /// `found` is what the registrar has just said of `number`. It never changes a contact's wallet.
-    pub(crate) fn note_lookup(&mut self, number: Number, found: Option<&Invoice>, now_ms: u64) {
+    pub(crate) fn note_lookup(&mut self, number: Number, found: Option<&Invoice>, now: Date) {
         let Some(saved) = self.contact(number) else { return };
         let next = match found.filter(|it| saved.is_wallet_of(it)).zip(found.and_then(Contact::of))
         {
@@ -81,7 +78,7 @@ impl Wallet {
             None => (!saved.is_outdated()).then(|| saved.outdated()),
         };
         if next.is_some() {
-            self.parts.contacts.set(number, next, now_ms);
+            self.parts.contacts.set(number, next, now);
         }
     }
 }

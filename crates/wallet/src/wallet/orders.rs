@@ -6,7 +6,7 @@ use tallyfern_channel::Violation;
 use tallyfern_wire::chain::Coin;
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::directory::Directory;
-use tallyfern_wire::sale::{Moment, OrderName, Slip};
+use tallyfern_wire::sale::{OrderName, Slip};
 use tallyfern_wire::{Amount, Reference, Tag};
 
 use crate::io::Turn;
@@ -151,7 +151,7 @@ impl Wallet {
         order: Order,
         refund_of: Option<Reference>,
     ) -> (Order, Purchase) {
-        let (now, invoice) = (Moment::of_ms(self.parts.context.now_ms()), &order.invoice);
+        let (now, invoice) = (self.parts.context.lines_date().moment(), &order.invoice);
         let details = self.profile().details_for(invoice, refund_of, || self.invoice().payee);
         let payee_name = invoice.payee_name(&self.parts.directory, now);
         let number = invoice.listing().map(|it| it.number());
@@ -163,7 +163,7 @@ impl Wallet {
         self.parts
             .ownership
             .check_writer()
-            .map(|()| self.parts.profile.set(profile, self.parts.context.now_ms()))
+            .map(|()| self.parts.profile.set(profile, self.parts.context.date()))
     }
 
     /// Adds confirmed coins at the address to those that the wallet knows.

@@ -130,7 +130,7 @@ pub fn address(dice: &mut Dice) -> Option<()> {
 pub fn period(dice: &mut Dice) -> Option<()> {
     let (mut texts, at) = (["2027-01-01", "2027-01-31", "+03:00"].map(String::from), dice.below(3));
     texts[at] = String::from_utf8_lossy(&spoiled(&*texts[at], dice)).into();
-    Period::new(Some(&texts[0]), Some(&texts[1]), Some(&texts[2])).ok().map(drop)
+    Period::as_of(0, Some(&texts[0]), Some(&texts[1]), Some(&texts[2])).ok().map(drop)
 }
 
 pub fn words(dice: &mut Dice) -> Option<()> {

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use tallyfern_wire::PaymentHash;
 use tallyfern_wire::phone::ToRelay;
-use tallyfern_wire::sale::{Bill, OrderName};
+use tallyfern_wire::sale::{Bill, OrderIdentity, OrderName};
 
 use crate::borrows::SellOnceHandler;
-use crate::parts::payee::contests::{Bid, Headway, Ruling, Unshown};
+use crate::parts::payee::contests::{Bid, BidsByOrder, Headway, Ruling, Unshown};
 use crate::records::incoming::Incoming;
 
 /// Beyond its round trips, how long a released payment may keep others for its order waiting.
@@ -22,8 +22,8 @@ impl SellOnceHandler<'_> {
         let bids = self.bids();
         let mut unstored = self.payments_in_memory(&bids);
         let unshown = self.link.session().map_or(Unshown::None, |it| it.inbox.unshown());
-        for (bill, bids) in bids {
-            let unstored = unstored.remove(&bill).into_iter().flatten();
+        for (order, (bill, bids)) in bids {
+            let unstored = unstored.remove(&order).into_iter().flatten();
             let takings =
                 self.takings().of(&bill, stored(bill.order())?.into_iter().chain(unstored));
             let mut ruled = self.contests.rule(&takings, bids, unshown);
@@ -62,7 +62,7 @@ impl SellOnceHandler<'_> {
         Ok(())
     }
 
-    fn bids(&self) -> BTreeMap<Bill, Vec<Bid>> {
+    fn bids(&self) -> BidsByOrder {
         let Some(session) = self.link.session().filter(|it| it.inbox.has_bids()) else {
             return BTreeMap::new();
         };
@@ -70,13 +70,14 @@ impl SellOnceHandler<'_> {
         session.inbox.bids(&states.iter().flat_map(|it| it.claimed_hashes().copied()).collect())
     }
 
-    fn payments_in_memory<T>(&self, orders: &BTreeMap<Bill, T>) -> BTreeMap<Bill, Vec<Incoming>> {
+    fn payments_in_memory(&self, orders: &BidsByOrder) -> BTreeMap<OrderIdentity, Vec<Incoming>> {
         let mut found = BTreeMap::<_, Vec<_>>::new();
         for got in
             self.incoming.finished().chain(self.incoming.iter()).take_while(|_| !orders.is_empty())
         {
-            if let Some(bill) = got.bill().filter(|bill| orders.contains_key(bill)) {
-                found.entry(bill.clone()).or_default().push(got.clone());
+            if let Some(order) = got.bill().map(Bill::identity).filter(|it| orders.contains_key(it))
+            {
+                found.entry(order).or_default().push(got.clone());
             }
         }
         found

@@ -1,11 +1,11 @@
 //! Calling off a payment that is not saved, as its user or the outbox's time limit asks.
 
 use tallyfern_wire::phone::Rejection;
-use tallyfern_wire::sale::{Bill, Moment};
 
 use crate::borrows::CancelPaymentHandler;
 use crate::parts::diary::entry::Progress;
 use crate::records::custody::ReadOnly;
+use crate::records::handling::Timeliness;
 use crate::records::outgoing::Outgoing;
 
 impl CancelPaymentHandler<'_> {
@@ -18,14 +18,18 @@ impl CancelPaymentHandler<'_> {
 
     /// First in a turn, so that no hello offers what has waited too long.
     pub fn expire_outbox(&mut self) {
-        let now_ms = self.context.now_ms();
         if self.ownership.check_writer().is_ok() {
-            let has_expired = |bill: &Bill| bill.has_expired(Moment::of_ms(now_ms));
-            let is_due = |it: &Outgoing| {
+            let (context, is_welcomed) =
+                (self.context, self.link.session().is_some_and(|it| it.is_welcomed()));
+            let is_stale = |it: &Outgoing| {
                 it.is_queued()
-                    && it.handling.is_due(now_ms, it.purchase.slip.bill().is_some_and(has_expired))
+                    && it.handling.called_off().is_none()
+                    && it.handling.timeliness(it.purchase.slip.bill(), context, is_welcomed)
+                        == Timeliness::Stale
             };
-            self.outgoing.handle(is_due, |it| it.pass_time(now_ms));
+            let is_new = |it: &Outgoing| it.is_queued() && !it.handling.has_begun_wait();
+            self.outgoing.handle(is_new, |it| it.begin_wait(context.stamp()));
+            self.outgoing.handle(is_stale, |it| it.call_off(Rejection::Unsent));
             self.end_called_off();
             self.show_stored_ends();
         }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::Amount;
 
+use crate::records::calendar::Date;
 use crate::records::doubt::Doubts;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -20,9 +21,9 @@ pub(crate) struct Grants {
 
 impl Grants {
     /// They replace those that were left, so a repeated command grants no more.
-    pub fn allow_orders(&mut self, count: u32, shown: Doubts, now_ms: u64) {
+    pub fn allow_orders(&mut self, count: u32, shown: Doubts, now: Date) {
         if !self.shown.covers(&shown) {
-            self.shown_ms = now_ms;
+            self.shown_ms = now.unix_ms();
         }
         (self.orders, self.shown) = (count, shown);
     }
@@ -35,8 +36,8 @@ impl Grants {
         if self.shown.covers(doubts) { self.orders } else { 0 }
     }
 
-    pub fn were_shown(&self, doubts: &Doubts, by_ms: u64) -> bool {
-        self.shown.covers(doubts) && self.shown_ms <= by_ms
+    pub fn were_shown(&self, doubts: &Doubts, by: Date) -> bool {
+        self.shown.covers(doubts) && self.shown_ms <= by.unix_ms()
     }
 
     pub fn row(&self, id: u64) -> Option<Amount> {

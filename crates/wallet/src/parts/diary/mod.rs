@@ -157,7 +157,9 @@ impl StoredDiary {
         let writer = &mut self.edit().writer;
         for PaymentNews { number, begun, ordered, progress, print, haste } in payments {
             if let Some(begun) = begun {
-                let began_s = writer.begin(number, ordered.map_or(now_s, |it| it.unix_ms() / 1000));
+                // A date that was in doubt at the order may since have proved to be ahead.
+                let began_s = writer
+                    .begin(number, ordered.map_or(now_s, |it| now_s.min(it.unix_ms() / 1000)));
                 writer.tell(Entry::Payment(number, began_s, begun), None, haste);
             }
             writer.tell(Entry::Progress(number, progress), Some(print), haste);

@@ -58,7 +58,8 @@ impl AcceptedPayments {
 
     pub fn released_for(&self, bill: &Bill) -> impl Iterator<Item = Face> {
         let is_for = move |it: &&Released| {
-            it.order == *bill.order() && it.bill.as_ref().is_none_or(|its| its == bill)
+            it.order == *bill.order()
+                && it.bill.as_ref().is_none_or(|its| its.is_for_order_of(bill))
         };
         self.released.values().filter(is_for).map(|it| it.face)
     }

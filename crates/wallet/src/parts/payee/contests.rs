@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::sale::Bill;
+use tallyfern_wire::sale::{Bill, OrderIdentity};
 use tallyfern_wire::{Amount, PaymentHash};
 
 use crate::records::accepted::{AcceptError, Accepted};
@@ -39,14 +39,14 @@ pub(crate) fn is_collected(got: &Incoming) -> bool {
 
 impl Takings {
     /// Among the `payments`, a later record of one replaces an earlier. A restored wallet can have
-    /// given one name to two orders, so only those for this very bill count.
+    /// given one name to two orders, so only those that have its amount too count.
     pub fn of<'a>(
         bill: &Bill,
         payments: impl IntoIterator<Item = Incoming>,
         accepted: impl Iterator<Item = &'a Accepted>,
         (released, mut locked): (Vec<Face>, Vec<Face>),
     ) -> Self {
-        let payments = payments.into_iter().filter(|got| got.bill() == Some(bill));
+        let payments = payments.into_iter().filter(|got| got.is_for(bill));
         let latest = BTreeMap::from_iter(payments.map(|got| (got.face.hash, got)));
         let begun =
             latest.values().filter(|it| is_collected(it) || it.stage == IncomingStage::Pending);
@@ -116,6 +116,9 @@ pub(crate) struct Bid {
     pub sale: PaymentHash,
     pub headway: Headway,
 }
+
+/// With any of the order's bills.
+pub(crate) type BidsByOrder = BTreeMap<OrderIdentity, (Bill, Vec<Bid>)>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Ruling {

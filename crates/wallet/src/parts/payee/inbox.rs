@@ -14,7 +14,7 @@ use tallyfern_wire::sale::Bill;
 
 use crate::invariants::{Broken, holds};
 use crate::parts::payee::IncomingPayments;
-use crate::parts::payee::contests::{Bid, Headway, Ruling, Unshown};
+use crate::parts::payee::contests::{Bid, BidsByOrder, Headway, Ruling, Unshown};
 use crate::records::accepted::Accepted;
 use crate::records::incoming::{counted_bill, sale_hash};
 
@@ -96,9 +96,8 @@ impl Inbox {
     }
 
     /// The letters that are for orders. `locked` are in claim locks.
-    pub fn bids(&self, locked: &BTreeSet<PaymentHash>) -> BTreeMap<Bill, Vec<Bid>> {
-        let (unreleased, mut bids) =
-            (BTreeSet::from_iter(&self.unreleased), BTreeMap::<_, Vec<_>>::new());
+    pub fn bids(&self, locked: &BTreeSet<PaymentHash>) -> BidsByOrder {
+        let (unreleased, mut bids) = (BTreeSet::from_iter(&self.unreleased), BidsByOrder::new());
         for (hash, letter) in &self.letters {
             let Some(bill) = letter.bill() else { continue };
             let headway = match (locked.contains(hash), unreleased.contains(hash)) {
@@ -108,7 +107,7 @@ impl Inbox {
             };
             let bid =
                 Bid { face: letter.face, sale: sale_hash(letter.face, &letter.note.slip), headway };
-            bids.entry(bill.clone()).or_default().push(bid);
+            bids.entry(bill.identity()).or_insert_with(|| (bill.clone(), Vec::new())).1.push(bid);
         }
         bids
     }

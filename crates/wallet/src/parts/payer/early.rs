@@ -56,6 +56,17 @@ impl LastHeight {
     pub fn blocks_since(self, now_ms: u64, block_ms: u64) -> Option<Height> {
         (now_ms.checked_sub(self.at_ms)? / block_ms.max(1)).try_into().ok()
     }
+
+    /// The height `now`, by the time that has passed.
+    pub fn presumed_at(self, now: Clocks, block_ms: u64) -> Height {
+        let blocks = now.since(self.at()).map_or(0, |it| it.ms() / block_ms.max(1));
+        self.height.saturating_add(blocks.try_into().unwrap_or(Height::MAX))
+    }
+
+    /// Likewise, if the boot clock has measured that time.
+    pub fn measured_at(self, now: Clocks, block_ms: u64) -> Option<Height> {
+        now.since(self.at())?.is_measured().then(|| self.presumed_at(now, block_ms))
+    }
 }
 
 pub(crate) type StoredLastHeight = Stored<Option<LastHeight>>;

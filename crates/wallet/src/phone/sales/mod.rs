@@ -8,7 +8,7 @@ mod report;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::name::NameError;
 use tallyfern_wire::request::{PaymentRequest, RequestError};
-use tallyfern_wire::sale::{Bill, Moment, OrderName};
+use tallyfern_wire::sale::{Bill, OrderName};
 use tallyfern_wire::{Amount, Reference};
 
 pub use details::SaleDetails;
@@ -17,12 +17,12 @@ pub use refunds::{MAX_REFUNDS, Refund, RefundOrder};
 pub use report::{OrderReport, OrderState};
 
 use super::store::{KeptBill, Topic};
-use super::{Clock, Entry, Error, Phone, Problem, Store};
+use super::{Entry, Error, Phone, Problem, Store};
 use crate::records::incoming::Incoming;
 use crate::records::life::Span;
 use crate::records::orders::Order;
 use crate::records::outgoing::{Outgoing, PayeeMark};
-use crate::{AskedId, Wallet};
+use crate::{AskedId, Date, Wallet};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SaleError {
@@ -38,7 +38,8 @@ pub enum SaleError {
     )]
     Withheld { order: OrderName, id: u64 },
     #[error(
-        "nothing was paid: by this phone's clock, order {0} has expired. Ask for a new request"
+        "nothing was paid: order {0} has expired. Ask for a new request, or sync if this phone's \
+         clock has been changed"
     )]
     Expired(OrderName),
     #[error(
@@ -114,24 +115,35 @@ impl Store {
     pub fn put_order(&self, new: NewOrder) -> Result<(Sale, bool), Error> {
         let NewOrder { name, amount, memo, expires_in } = new;
         PaymentRequest::check_terms(Some(amount), &memo).map_err(SaleError::from)?;
-        let made_at = |created_ms: u64| {
-            let end_ms =
-                |life: Span| created_ms.saturating_add(life.seconds().saturating_mul(1000));
-            let expires = expires_in.map(end_ms).map(Moment::of_ms);
+        let made_at = |date: Date| {
+            let expires =
+                expires_in.map(|life| date.later_by(life.seconds().saturating_mul(1000)).moment());
             let bill = Bill::new(&self.seed().payment_key(), name.clone(), amount, expires);
-            KeptBill { bill, created_ms, memo: Some(memo.clone()) }
+            KeptBill { bill, created: date, memo: Some(memo.clone()) }
         };
-        let is_new = self.keep_bill(&made_at(Clock::now().unix_ms()))?;
+        let asked = made_at(self.date()?);
+        let is_new = self.keep_bill(&asked)?;
         let lost = || self.error(Problem::Damaged("an order cannot be found".into()));
         let (number, known) = self.bill(&name)?.ok_or_else(lost)?;
         let is_same = match &known.memo {
-            Some(its_memo) => *its_memo == memo && known.bill == made_at(known.created_ms).bill,
-            None => known.bill.amount() == amount,
+            Some(its_memo) => *its_memo == memo && known.bill == made_at(known.created).bill,
+            None => self.may_have_asked(&known.bill, &asked)?,
         };
         if !is_same {
             return Err(SaleError::NameTaken(name).into());
         }
         Ok((self.sale_of((number, known), &self.account()?)?, is_new))
+    }
+
+    /// For an order that is known only from its payments. A buyer can add a memo if it had none.
+    fn may_have_asked(&self, known: &Bill, asked: &KeptBill) -> Result<bool, Error> {
+        let payments = self.payments_towards(known.order())?;
+        let has_memo = |memo: &String| {
+            memo.is_empty() || payments.iter().any(|it| it.is_for(known) && it.memo == *memo)
+        };
+        Ok(known.is_for_order_of(&asked.bill)
+            && known.expires().is_some() == asked.bill.expires().is_some()
+            && asked.memo.as_ref().is_some_and(has_memo))
     }
 
     /// What the buyer scans. `invoice` is this wallet's own.
@@ -152,7 +164,7 @@ impl Store {
 
     fn sale_of(&self, (number, kept): (u64, KeptBill), wallet: &Wallet) -> Result<Sale, Error> {
         let mut lines = self.about(&Topic::Sale(kept.bill.order()))?;
-        lines.retain(|it| it.payment.incoming().and_then(Incoming::bill) == Some(&kept.bill));
+        lines.retain(|it| it.payment.incoming().is_some_and(|got| got.is_for(&kept.bill)));
         let mut sales = std::collections::BTreeSet::new();
         for got in
             incoming(&lines).iter().filter(|it| it.is_received() && sales.insert(it.sale_hash()))
@@ -160,15 +172,15 @@ impl Store {
             lines.extend(self.refunds_of(&got.sale_hash())?.into_iter().flatten());
         }
         let accepted = wallet.accepted().into_iter().find(|it| it.is_for(&kept.bill));
-        let mut report = OrderReport::new(kept.bill, lines, accepted, Clock::now().unix_ms());
+        let mut report = OrderReport::new(kept.bill, lines, accepted, wallet.likely_date());
         // The lost phone may have had an order with this name, unless the user has ruled that out.
         let doubts = wallet.doubts_of_history();
-        if !wallet.parts.diary.grants().were_shown(&doubts, kept.created_ms) {
+        if !wallet.parts.diary.grants().were_shown(&doubts, kept.created) {
             report.weigh(&doubts);
         }
         Ok(Sale {
             number,
-            created_ms: kept.created_ms,
+            created_ms: kept.created.unix_ms(),
             memo: kept.memo.unwrap_or_default(),
             report,
         })
@@ -190,13 +202,24 @@ impl Store {
         terms.map(|(payee, bill)| self.purchase_from(payee, bill)).transpose()
     }
 
-    fn purchase_from(&self, payee: PayeeMark, bill: &Bill) -> Result<OrderReport, Error> {
+    /// This wallet's payments for another's order, under any of its bills. Oldest first.
+    fn payments_for(&self, payee: PayeeMark, bill: &Bill) -> Result<Vec<Entry>, Error> {
+        // Many payees can use one name, and only the latest lines of a topic are found.
         let mut lines = self.about(&Topic::Purchase(payee, bill))?;
+        lines.extend(self.about(&Topic::PurchaseNamed(bill.order()))?);
+        lines.retain(|it| it.payment.outgoing().is_some_and(|sent| is_for(sent, payee, bill)));
+        lines.sort_by_key(|it| it.payment.number);
+        lines.dedup_by_key(|it| it.payment.number);
+        Ok(lines)
+    }
+
+    fn purchase_from(&self, payee: PayeeMark, bill: &Bill) -> Result<OrderReport, Error> {
+        let mut lines = self.payments_for(payee, bill)?;
         for sent in outgoing(&lines) {
             lines.extend(self.about(&Topic::Refund(sent.face.hash.reference()))?);
         }
         let note = outgoing(&lines).into_iter().find(|it| it.is_note() && it.is_undecided());
-        let mut report = OrderReport::new(bill.clone(), lines, None, Clock::now().unix_ms());
+        let mut report = OrderReport::new(bill.clone(), lines, None, self.likely_date()?);
         if let Some(note) = note.filter(|_| report.state == OrderState::Sent && report.paid == 0)
             && self.wallet()?.is_withheld(note.id)
         {
@@ -209,6 +232,11 @@ impl Store {
     pub(super) fn payments_towards(&self, order: &OrderName) -> Result<Vec<Incoming>, Error> {
         Ok(incoming(&self.about(&Topic::Sale(order))?))
     }
+}
+
+fn is_for(sent: &Outgoing, payee: PayeeMark, bill: &Bill) -> bool {
+    sent.purchase.slip.bill().is_some_and(|it| it.is_for_order_of(bill))
+        && sent.payee_mark() == Some(payee)
 }
 
 fn incoming(lines: &[Entry]) -> Vec<Incoming> {
@@ -227,14 +255,10 @@ impl Phone {
             self.wallet.check_listing(invoice)?;
             let Some(bill) = invoice.bill() else { continue };
             let (payee, order) = (PayeeMark::of(&invoice.payee), bill.order().clone());
-            let stored = outgoing(&self.store.about(&Topic::Purchase(payee, bill))?);
-            let has_paid = |sent: &&Outgoing| {
-                sent.purchase.slip.bill() == Some(bill)
-                    && sent.payee_mark() == Some(payee)
-                    && !sent.has_failed()
-            };
+            let stored = outgoing(&self.store.payments_for(payee, bill)?);
+            let has_paid = |sent: &&Outgoing| is_for(sent, payee, bill) && !sent.has_failed();
             let earlier = stored.iter().chain(self.wallet.parts.outgoing.iter()).find(has_paid);
-            let beside = ids.insert((invoice.payee.payment_key, bill), *id);
+            let beside = ids.insert((invoice.payee.payment_key, bill.identity()), *id);
             if let Some(id) = earlier.map(|sent| sent.id).or(beside) {
                 return Err(match self.wallet.is_withheld(id) {
                     true => SaleError::Withheld { order, id }.into(),
@@ -245,7 +269,8 @@ impl Phone {
                 let cause = RequestError::OtherAmount { asked: bill.amount(), given: *amount };
                 return Err(SaleError::from(cause).into());
             }
-            check_is_open(bill)?;
+            // If the date is in doubt, the outbox judges once the relay has told it.
+            check_is_open(bill, self.wallet.earliest_date())?;
         }
         Ok(())
     }
@@ -253,7 +278,7 @@ impl Phone {
     /// For an order that repeats `sent`, and so promises to send it if that is an unsent sale in notes.
     pub(super) fn check_can_send_notes(&self, sent: &Outgoing) -> Result<(), SaleError> {
         if self.wallet.is_withheld(sent.id) {
-            sent.purchase.slip.bill().map_or(Ok(()), check_is_open)
+            sent.purchase.slip.bill().map_or(Ok(()), |it| check_is_open(it, self.wallet.date()))
         } else if sent.is_note()
             && sent.is_undecided()
             && self.wallet.paid_in_notes(sent.id).is_none()
@@ -265,7 +290,7 @@ impl Phone {
     }
 }
 
-fn check_is_open(bill: &Bill) -> Result<(), SaleError> {
-    let has_expired = bill.has_expired(Moment::of_ms(Clock::now().unix_ms()));
+pub(super) fn check_is_open(bill: &Bill, now: Date) -> Result<(), SaleError> {
+    let has_expired = bill.has_expired(now.moment());
     if has_expired { Err(SaleError::Expired(bill.order().clone())) } else { Ok(()) }
 }

@@ -3,16 +3,16 @@
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::name::{Card, KnownName};
-use tallyfern_wire::sale::Moment;
 
 use super::SaleError;
 use crate::parts::profile::Profile;
-use crate::phone::{Clock, Error, Phone};
+use crate::phone::{Error, Phone};
+use crate::records::calendar::Date;
 use crate::records::life::{Span, blocks_to_ask};
 
 /// What a payer must be shown before it pays.
-pub fn payee_name(invoice: &Invoice, directory: &Directory) -> Option<KnownName> {
-    invoice.payee_name(directory, Moment::of_ms(Clock::now().unix_ms()))
+pub fn payee_name(invoice: &Invoice, directory: &Directory, now: Date) -> Option<KnownName> {
+    invoice.payee_name(directory, now.moment())
 }
 
 /// The least time to collect that a payment of `invoice` gets, if its payee asks for one.
@@ -34,10 +34,10 @@ impl Phone {
             && profile.card != self.wallet.profile().card
         {
             let own_key = self.store.seed().identity_key().public();
-            let now = Moment::of_ms(Clock::now().unix_ms());
+            let now = self.wallet.date().moment();
             certificate.check(self.directory(), (&own_key, name), now).map_err(SaleError::from)?;
         }
-        self.wallet.parts.context.set_time(Clock::now().unix_ms());
+        self.tell_time();
         self.wallet.set_profile(profile)?;
         self.store_queued()
     }

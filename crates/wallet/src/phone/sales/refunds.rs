@@ -136,7 +136,7 @@ impl Phone {
             if is_rest {
                 self.store.note(&Intent::rest(id, amount), id)?;
             }
-            self.wallet.parts.context.set_time(self.clock.unix_ms());
+            self.tell_time();
             self.wallet.refund(payment, sale).map_err(Error::from)?;
             self.spend(permit);
         }

@@ -1,10 +1,11 @@
 //! How an order stands, by the lines of the history that belong to it.
 
 use tallyfern_wire::Amount;
-use tallyfern_wire::sale::{Bill, Moment};
+use tallyfern_wire::sale::Bill;
 
 use crate::phone::{Entry, PaymentStatus, PaymentSummary};
 use crate::records::accepted::Accepted;
+use crate::records::calendar::Date;
 use crate::records::doubt::Doubts;
 use crate::records::outgoing::Outgoing;
 
@@ -64,7 +65,7 @@ impl OrderReport {
         bill: Bill,
         lines: Vec<Entry>,
         accepted: Option<&Accepted>,
-        now_ms: u64,
+        now: Date,
     ) -> Self {
         use PaymentStatus::{Delivered, Elsewhere, Overdue, Pending, Queued, Received, Saved};
 
@@ -81,7 +82,8 @@ impl OrderReport {
                 }
                 Delivered | Received => {
                     let completes = line.status == Received && paid < bill.amount();
-                    is_late |= completes && bill.has_expired(Moment::of_ms(line.created_ms));
+                    is_late |=
+                        completes && bill.has_expired(Date::of_line(line.created_ms).moment());
                     &mut paid
                 }
                 Queued | Saved | Overdue | Pending => &mut pending,
@@ -105,7 +107,7 @@ impl OrderReport {
             None if is_sent => OrderState::Sent,
             None if is_unproved => OrderState::Unknown,
             None if is_declined => OrderState::Declined,
-            None if pending == 0 && bill.has_expired(Moment::of_ms(now_ms)) => OrderState::Expired,
+            None if pending == 0 && bill.has_expired(now.moment()) => OrderState::Expired,
             None if paid > 0 => OrderState::Underpaid,
             None => OrderState::Unpaid,
         };
@@ -116,7 +118,7 @@ impl OrderReport {
 #[cfg(test)]
 mod tests {
     use tallyfern_wire::crypto::Secret;
-    use tallyfern_wire::sale::{Details, Slip};
+    use tallyfern_wire::sale::{Details, Moment, Slip};
 
     use super::OrderState::*;
     use super::*;
@@ -136,7 +138,13 @@ mod tests {
                 (amount, stage, Slip::new(Moment::of_ms(1000), details));
             Entry { created_ms: 1000 * second, payment }
         };
-        OrderReport::new(bill.clone(), payments.iter().map(line).collect(), None, 1000 * now).state
+        OrderReport::new(
+            bill.clone(),
+            payments.iter().map(line).collect(),
+            None,
+            Date::of_line(1000 * now),
+        )
+        .state
     }
 
     #[test]

@@ -27,16 +27,8 @@ pub enum PeriodError {
 }
 
 impl Period {
-    /// The defaults are the last day, today by the device's clock, and the device's zone.
-    pub fn new(
-        first: Option<&str>,
-        last: Option<&str>,
-        zone: Option<&str>,
-    ) -> Result<Self, PeriodError> {
-        Self::as_of(Timestamp::now().as_millisecond().max(0).cast_unsigned(), first, last, zone)
-    }
-
-    /// As [`Self::new`], with today given by [`crate::phone::Store::date_ms`].
+    /// The defaults are the last day, today and the device's zone. Today is given by
+    /// [`crate::phone::Store::date_ms`].
     pub fn as_of(
         today_ms: u64,
         first: Option<&str>,
@@ -80,8 +72,9 @@ impl Period {
     }
 
     pub(super) fn zone_name(&self) -> String {
-        let offset =
-            || Timestamp::now().to_zoned_datetime(self.zone.clone()).strftime("%:z").to_string();
+        let offset = || {
+            moment(self.today_ms).to_zoned_datetime(self.zone.clone()).strftime("%:z").to_string()
+        };
         self.zone.iana_name().map_or_else(offset, str::to_owned)
     }
 }

@@ -131,11 +131,18 @@ fn a_memo_stays_text_in_a_spreadsheet_and_amounts_name_their_unit() {
 #[test]
 fn a_date_or_a_zone_that_leaves_a_doubt_is_refused() {
     for date in ["01/02/2027", "27-01-02", "2027-02-30", "2027-01-02T10:00", ""] {
-        assert_eq!(Period::new(None, Some(date), None).unwrap_err(), PeriodError::Date);
+        assert_eq!(
+            Period::as_of(EVENING_MS, None, Some(date), None).unwrap_err(),
+            PeriodError::Date
+        );
     }
     for zone in ["UTC+3", "EAT-3", "Mars/Olympus", "3", ""] {
-        assert_eq!(Period::new(None, None, Some(zone)).unwrap_err(), PeriodError::Zone, "{zone}");
+        assert_eq!(
+            Period::as_of(EVENING_MS, None, None, Some(zone)).unwrap_err(),
+            PeriodError::Zone,
+            "{zone}"
+        );
     }
-    let backwards = Period::new(Some("2027-01-02"), Some("2027-01-01"), None);
+    let backwards = Period::as_of(EVENING_MS, Some("2027-01-02"), Some("2027-01-01"), None);
     assert_eq!(backwards.unwrap_err(), PeriodError::Backwards);
 }

@@ -13,6 +13,7 @@ use super::sealing::Place;
 use super::topics::Topic;
 use super::{Store, at};
 use crate::phone::{Error, Problem};
+use crate::records::calendar::Date;
 use crate::records::payment::Payment;
 
 pub const SCHEMA: &str = "
@@ -23,7 +24,7 @@ const BILL: Format = Format::new(&[(1, Layout::Of080), (2, Layout::Current)]);
 #[derive(Serialize, Deserialize)]
 pub(in crate::phone) struct KeptBill {
     pub bill: Bill,
-    pub created_ms: u64,
+    pub created: Date,
     /// `None` for an order that a restored wallet knows only from a payment.
     pub memo: Option<String>,
 }
@@ -50,7 +51,8 @@ impl Store {
         let Some(bill) = payment.incoming().and_then(|got| got.bill().cloned()) else {
             return Ok(());
         };
-        self.insert_bill(to, &KeptBill { bill, created_ms, memo: None }).map(drop)
+        self.insert_bill(to, &KeptBill { bill, created: Date::of_line(created_ms), memo: None })
+            .map(drop)
     }
 
     /// With its place among the orders.

@@ -37,7 +37,7 @@ pub(super) fn clear_told_lines(
 }
 
 /// In one pass, as they have no index by line.
-fn forget_revisions(writing: &Writing, numbers: &BTreeSet<u64>) -> Result<(), Problem> {
+pub(super) fn forget_revisions(writing: &Writing, numbers: &BTreeSet<u64>) -> Result<(), Problem> {
     if numbers.is_empty() {
         return Ok(());
     }

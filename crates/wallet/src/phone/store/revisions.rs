@@ -26,7 +26,7 @@ pub const SCHEMA: &str = "
     CREATE INDEX payments_by_time ON payments (created_ms);";
 const REVISION: Format = Format::new(&[(1, Layout::Of080), (2, Layout::Current)]);
 const REVISED_SINCE: &str = "number IN (SELECT number FROM revisions WHERE revised_ms >= ?1)";
-const LINES_TIME: &str = "SELECT created_ms FROM payments WHERE number = ?1
+pub(super) const LINES_TIME: &str = "SELECT created_ms FROM payments WHERE number = ?1
     UNION ALL SELECT created_ms FROM transfers WHERE number = ?1";
 
 impl From<&Payment> for Worth {

@@ -18,7 +18,7 @@ const MAX_SETBACKS: usize = 1000;
 /// Two dates that were both believed differ by no more.
 const AHEAD_MS: u64 = 2 * CLOCK_SLACK_MS;
 /// A relay's word alone moves lines that span no more.
-const MOST_MOVED_MS: u64 = 2 * 86_400_000;
+pub(super) const MOST_MOVED_MS: u64 = 2 * 86_400_000;
 /// Each table with its key and its date.
 const DATED: [[&str; 3]; 3] = [
     ["payments", "number", "created_ms"],
@@ -140,11 +140,23 @@ impl Store {
         context.set_time(now.unix_ms());
         now.boot().into_iter().for_each(|boot| context.set_boot(now.unix_ms(), boot));
         context.set_calendar(self.setbacks().unwrap_or_default().calendar);
+        context.set_last_line(self.unchecked_line_ms(context.calendar(), now).unwrap_or(0));
     }
 
-    /// The Unix time that a new line would get, whatever this device's clock shows.
-    pub fn date_ms(&self) -> Result<u64, Error> {
-        at(&self.path, || Ok(self.setbacks()?.calendar.date_ms(clock::read())))
+    /// The last line's date, which a date that is not measured may lag behind. Otherwise 0.
+    pub(in crate::phone) fn unchecked_line_ms(
+        &self,
+        calendar: Calendar,
+        now: Clocks,
+    ) -> Result<u64, Error> {
+        match calendar.is_in_doubt(now) {
+            true => at(&self.path, || self.setbacks()?.last_time(&self.connection)),
+            false => Ok(0),
+        }
+    }
+
+    pub(in crate::phone) fn calendar(&self) -> Result<Calendar, Error> {
+        at(&self.path, || Ok(self.setbacks()?.calendar))
     }
 
     /// A line that is dated after this may be from any time since.

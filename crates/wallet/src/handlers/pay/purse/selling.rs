@@ -85,10 +85,8 @@ impl PurseHandler<'_> {
     fn choose_notes(&self, order: &Order) -> Result<(&Purse, Vec<Placed<'_>>), PurseError> {
         self.payments().check_orders(&[])?;
         self.payments().check_terms(order)?;
-        let (now_ms, block_ms) = (self.context.now_ms(), self.directory.block_ms);
-        let height = self.last_height.map_or(0, |last| {
-            last.height().saturating_add(last.blocks_since(now_ms, block_ms).unwrap_or(0))
-        });
+        let (now, block_ms) = (self.context.clocks(), self.directory.block_ms);
+        let height = self.last_height.map_or(0, |last| last.presumed_at(now, block_ms));
         let fits = |purse: &&Purse| {
             let cutoff = self.directory.margins.cutoff(purse.name.expiry);
             cutoff.saturating_sub(height) >= purse.wish.blocks / LIFE_TO_SPARE
