@@ -90,7 +90,7 @@ pub fn quote(
         return Err(error.into());
     }
     wallet.check_listing(invoice)?;
-    introduce(invoice, is_checked, wallet, printer);
+    introduce(invoice, is_checked, &wallet, printer);
     let fee = wallet.fee(amount);
     let (spendable, lifetime) = (wallet.holdings().spendable, life.on(wallet.directory())?);
     let lifetime = lifetime.for_payee(invoice, wallet.directory());

@@ -240,11 +240,8 @@ fn sell(
     let (code, fee) = (paid.code.to_string(), Units(paid.fee));
     let notes = Notes { code, fee, bound: paid.is_bound, status: status(phone)? };
     office.transact(|| {
-        made.map_or(
-            Ok(()),
-            |made| voucher(paid.fee).put_if_lost(office, token, id, made),
-            Now::of(phone.wallet()),
-        )?;
+        let now = Now::of(phone.wallet());
+        made.map_or(Ok(()), |made| voucher(paid.fee).put_if_lost(office, token, id, made, now))?;
         office.put(id.to_le_bytes(), &notes).map(|()| notes)
     })
 }
