@@ -86,7 +86,7 @@ impl Spending {
                 at: it.at.bounded_by(now.stamp),
                 ..*it
             });
-            (age.least_ms(now) < DAY_MS).then_some((hour, (amount, age)))
+            (age.least_ms(now) <= DAY_MS).then_some((hour, (amount, age)))
         };
         Ok(Self { hours: spent.into_iter().filter_map(aged).collect(), now })
     }
@@ -101,7 +101,7 @@ impl Spending {
 
     pub fn add(&mut self, amount: Amount, time: Time) {
         let (now, new) = (self.now, Age::of(time.unix_ms(), self.now));
-        if new.ms < DAY_MS {
+        if new.ms <= DAY_MS {
             let (sum, age) = self.hours.entry(time.unix_ms() / HOUR_MS).or_insert((0, new));
             *sum = sum.saturating_add(amount);
             *age = std::cmp::min_by_key(new, *age, |it| it.least_ms(now));
@@ -165,7 +165,7 @@ pub(crate) mod tests {
     #[test]
     fn within_one_boot_a_charge_lasts_a_day_however_the_date_moves() {
         for date in [0, 9 * DAY, 900 * DAY] {
-            let later = [1, DAY - 1, DAY].map(|it| at((1, it), date + it, Some(it)));
+            let later = [1, DAY, DAY + 1].map(|it| at((1, it), date + it, Some(it)));
             assert_eq!(may_pay(at((1, 0), 7 * DAY, Some(0)), later), [false, false, true]);
         }
     }
@@ -173,7 +173,7 @@ pub(crate) mod tests {
     #[test]
     fn after_a_reboot_the_date_and_the_chain_must_both_have_counted_a_day() {
         let later =
-            [(9 * DAY, None), (9 * DAY, Some(DAY - 1)), (DAY - 1, Some(DAY)), (DAY, Some(DAY))];
+            [(9 * DAY, None), (9 * DAY, Some(DAY)), (DAY, Some(DAY + 1)), (DAY + 1, Some(DAY + 1))];
         let later = later.map(|(date, height)| at((2, 1), date, height));
         assert_eq!(may_pay(at((1, 0), 0, Some(0)), later), [false, false, false, true]);
     }
@@ -182,7 +182,7 @@ pub(crate) mod tests {
     fn a_charge_that_was_made_with_no_height_or_true_date_counts_from_the_next() {
         for date in [0, 900 * DAY] {
             let later =
-                [0, DAY - 1, DAY].map(|it| at((2 + it, 1), 9 * DAY + it, Some(9 * DAY + it)));
+                [0, DAY, DAY + 1].map(|it| at((2 + it, 1), 9 * DAY + it, Some(9 * DAY + it)));
             assert_eq!(may_pay(at((1, 0), date, None), later), [false, false, true]);
         }
     }

@@ -2,6 +2,8 @@
 
 use crate::records::calendar::{Calendar, Date, ToldDate};
 use crate::records::clocks::{Boot, Clocks};
+use crate::records::handling::Timeliness;
+use crate::records::outgoing::Outgoing;
 use crate::records::stamp::Stamp;
 
 #[derive(Default)]
@@ -55,6 +57,11 @@ impl Context {
     /// the welcome, if at all.
     pub fn awaits_date(&self, is_welcomed: bool) -> bool {
         self.calendar.is_in_doubt(self.clocks()) && (!is_welcomed || self.told_date.is_some())
+    }
+
+    pub fn timeliness(&self, sent: &Outgoing, is_welcomed: bool) -> Timeliness {
+        let now = (self.stamp(), self.calendar.earliest(self.clocks()));
+        sent.handling.timeliness(sent.purchase.slip.bill(), now, self.awaits_date(is_welcomed))
     }
 
     pub fn set_last_line(&mut self, dated_ms: u64) {

@@ -163,8 +163,7 @@ impl<'a> PaymentsQuery<'a> {
         let awaits_date = |sent: &Outgoing| {
             self.context.awaits_date(is_welcomed)
                 && !offered.contains(&sent.face.hash)
-                && sent.handling.timeliness(sent.purchase.slip.bill(), self.context, is_welcomed)
-                    == Timeliness::Unknown
+                && self.context.timeliness(sent, is_welcomed) == Timeliness::Unknown
         };
         let unproposed = |sent: &Outgoing| {
             self.channels.is_unsigned(sent)

@@ -9,7 +9,6 @@ use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::sale::Bill;
 use tallyfern_wire::upgrade;
 
-use crate::context::Context;
 use crate::records::calendar::Date;
 use crate::records::clocks::Elapsed;
 use crate::records::stamp::Stamp;
@@ -66,19 +65,18 @@ impl Handling {
         self.send_within = send_within.or(self.send_within);
     }
 
-    /// `bill` is of the order that it pays. `is_welcomed` if a session with the relay has begun.
+    /// `bill` is of the order that it pays. The true date is no earlier than `earliest`.
     pub fn timeliness(
         &self,
         bill: Option<&Bill>,
-        context: &Context,
-        is_welcomed: bool,
+        (now, earliest): (Stamp, Date),
+        awaits_date: bool,
     ) -> Timeliness {
-        let now = context.stamp();
         let (least_ms, waited) = match (&self.queued, self.queued_ms) {
             (Some(then), _) => (now.least_ms_since(**then, 0), now.since(**then)),
             (None, Some(ms)) => {
                 let by_date = now.date().unix_ms().abs_diff(ms);
-                (0, Elapsed::Presumed(by_date.min(context.now_ms().abs_diff(ms))))
+                (0, Elapsed::Presumed(by_date.min(now.clocks().unix_ms().abs_diff(ms))))
             }
             (None, None) => (0, Elapsed::Measured(0)),
         };
@@ -87,9 +85,9 @@ impl Handling {
                 || bill.is_some_and(|it| it.has_expired(date.moment()))
         };
         let needs_date = !waited.is_measured() || bill.is_some_and(|it| it.expires().is_some());
-        if is_over(least_ms, context.calendar().earliest(context.clocks())) {
+        if is_over(least_ms, earliest) {
             Timeliness::Stale
-        } else if needs_date && context.awaits_date(is_welcomed) {
+        } else if needs_date && awaits_date {
             Timeliness::Unknown
         } else if is_over(waited.ms(), now.date()) {
             Timeliness::Stale

@@ -26,6 +26,10 @@ impl Stamp {
         self.date
     }
 
+    pub(crate) fn clocks(self) -> Clocks {
+        self.clocks
+    }
+
     /// The time since `then` that no clock and no relay can overstate: what the boot clock has
     /// counted, or what the calendar and the chain both have.
     pub fn least_ms_since(self, then: Self, block_ms: u64) -> u64 {

@@ -24,8 +24,7 @@ impl CancelPaymentHandler<'_> {
             let is_stale = |it: &Outgoing| {
                 it.is_queued()
                     && it.handling.called_off().is_none()
-                    && it.handling.timeliness(it.purchase.slip.bill(), context, is_welcomed)
-                        == Timeliness::Stale
+                    && context.timeliness(it, is_welcomed) == Timeliness::Stale
             };
             let is_new = |it: &Outgoing| it.is_queued() && !it.handling.has_begun_wait();
             self.outgoing.handle(is_new, |it| it.begin_wait(context.stamp()));
