@@ -48,11 +48,10 @@ impl TakeDiaryHandler<'_> {
 
     /// Whether it is proved that no copy has sent what is left of it. `None` while that may yet be.
     fn is_outbox_unsent(&self, line: Line, is_overdue: bool) -> Option<bool> {
-        // A close in a later state would have made the file read-only.
+        // The restored wallet is told to repeat each order under its id, and this file never hears of that.
         if self.ownership.role == Role::Superseded {
             let is_closing = self.channels.home.as_ref().is_some_and(|it| it.line == line);
-            let is_own = self.channels.line(line).is_some_and(|it| !it.is_restored());
-            return (!is_closing).then_some(is_own);
+            return (!is_closing).then_some(false);
         }
         let doubts = self.diary.doubts(false);
         let may_end = |it: &Doubt| matches!(it, Doubt::UnreadTowers | Doubt::SilentRelay(_));
@@ -60,11 +59,12 @@ impl TakeDiaryHandler<'_> {
         (is_overdue || !is_early).then_some(doubts.is_empty())
     }
 
-    /// Another phone has used the id of a stranded order, and so had not that order.
+    /// Another phone has used the id of a stranded order, perhaps to repeat it. Its user knows the
+    /// order by that id, and would take `rejected` as leave to pay again.
     pub(super) fn end_rival_of(&mut self, told: &Payment) {
         if let Some(hash) = told.order_id().and_then(|id| self.outgoing.stranded_under(id)) {
             self.outgoing.take_stranded(&hash);
-            self.outgoing.show_rejected(&hash, Rejection::ChannelClosed, self.effects);
+            self.outgoing.leave_to_other_copy(&hash, self.effects);
         }
     }
 
