@@ -78,7 +78,7 @@ pub struct Subject {
     /// The key of the order that the payment is for.
     #[serde(skip_serializing_if = "Option::is_none")]
     order: Option<Key>,
-    /// Of the `received` events of one sale in notes, only one says that the order is paid.
+    /// Only the `received` event that completes an order says that it is paid.
     #[serde(skip_serializing_if = "Option::is_none")]
     order_state: Option<OrderState>,
     /// For a note: the reference of its sale.
@@ -161,13 +161,16 @@ impl Subject {
         Ok(Self { order, order_state, ..self })
     }
 
-    /// A shop that ships on `paid` must ship once, however many notes have paid.
-    fn paid_once(mut self, office: &Office) -> Result<Self, Refusal> {
+    /// A shop that ships on `paid` must ship once, however many events are taken in after the payment.
+    fn paid_once(mut self, kind: EventKind, office: &Office) -> Result<Self, Refusal> {
         use OrderState::{Late, Overpaid, Paid};
 
-        if let (Some(order), Some(sale), Some(Paid | Late | Overpaid)) =
-            (&self.order, &self.part_of, &self.order_state)
-        {
+        if !matches!(self.order_state, Some(Paid | Late | Overpaid)) {
+            return Ok(self);
+        }
+        if !matches!(kind, EventKind::Received) {
+            self.order_state = None;
+        } else if let (Some(order), Some(sale)) = (&self.order, &self.part_of) {
             let name = format!("{order} {sale}");
             match office.get(&name)? {
                 None => office.put(name, &CompletedBy(self.hash.clone()))?,
@@ -228,7 +231,7 @@ pub(crate) fn take_in(
             (EventKind::Pending, got(hash, Some(amount), Some(memo)))
         }
         Happened::Received { hash, amount, memo } => {
-            (EventKind::Received, got(hash, Some(amount), Some(memo)).paid_once(office)?)
+            (EventKind::Received, got(hash, Some(amount), Some(memo)))
         }
         Happened::Lapsed { hash, amount } => (EventKind::Lapsed, got(hash, Some(amount), None)),
         Happened::Interrupted { hash, amount } => {
@@ -260,5 +263,6 @@ pub(crate) fn take_in(
         }
         Happened::TowerAck { .. } => return Ok(None),
     };
+    let subject = subject.paid_once(kind, office)?;
     Ok(Some(Event { number: 0, event_id: Some(kept.id.to_string()), time, kind, subject }))
 }

@@ -481,3 +481,27 @@ async fn a_wallet_that_has_left_in_mid_move_is_paid() {
     (0..3).for_each(|_| _ = shell.ok("wallet sync -w bob --wait 90"));
     assert!(!shell.statuses("bob").is_empty(), "its syncs succeed, and collect nothing");
 }
+
+/// As a daemon does whenever a call comes.
+#[tokio::test]
+async fn a_wallet_that_has_left_finds_its_coins_though_each_of_its_steps_is_dropped() {
+    let shell = Shell::new();
+    let _up = shell.up(SMALL_CLUSTER);
+    shell.alice_and_bob();
+    shell.ok(&format!("wallet leave -w alice {} --wait 90", address(&shell, "bob")));
+    let mut phone = open_phone(&shell, "alice");
+    shell.chain().faucet(vec![(phone.wallet().address().key(), 5000)]).await.unwrap();
+    shell.control().mine(1).await.unwrap();
+    for _ in 0..6000 {
+        tokio::select! {
+            biased;
+            stepped = phone.step() => stepped.unwrap(),
+            () = std::future::ready(()) => {}
+        }
+        if phone.wallet().coins().any(|it| it.amount == 5000) {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    panic!("it has not looked");
+}

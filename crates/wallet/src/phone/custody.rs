@@ -111,6 +111,7 @@ impl Phone {
             true => Some(Eras::UNKNOWN_HEIGHT),
             false => (recovery.generation > 0).then(|| recovery.generations_height()),
         };
+        extras.is_read_only = self.wallet.read_only().is_some();
         extras.date_ms = Some(self.wallet.parts.context.date_ms());
         self.store.write_with(turn, booked, &extras, now_ms)?;
         (self.mark.iter().zip(turn.mark).try_for_each(|(locked, mark)| locked.write(mark)))

@@ -6,6 +6,7 @@ use tallyfern_wire::chain::Coin;
 use tallyfern_wire::channel::SPLICE_FEE;
 
 use super::older::unnamed_deposits;
+use super::radio::CoinsQuery;
 use super::{Address, Error, Holdings, Phone, Status};
 use crate::records::coins::Wish;
 use crate::records::home::Home;
@@ -20,6 +21,7 @@ const DEPOSIT_WAITS: &str = "a deposit was found while the wallet is leaving. It
 pub(super) struct Errands {
     /// At its address, since it last sent anything.
     has_looked: bool,
+    looking: CoinsQuery,
     /// What it last tried to send. Coins that the chain lacks would be tried for ever.
     tried: Option<Belongings>,
     /// With no payment since. A relay's word alone has the wallet come back only once.
@@ -211,11 +213,17 @@ impl Phone {
 
     /// Tells whether there was one.
     pub(super) async fn run_errand(&mut self) -> Result<bool, Error> {
-        match self.next_errand() {
+        let errand = self.next_errand();
+        if !matches!(errand, Some(Errand::Look)) {
+            // Its answer would be stale by the next look.
+            self.errands.looking = CoinsQuery::new();
+        }
+        match errand {
             None => return Ok(false),
             Some(Errand::Look) => {
                 let radio = self.radio.as_mut().expect("the phone has just gone online");
-                if let Some(coins) = radio.coins_at(&self.wallet.address().0).await {
+                let key = self.wallet.address().0;
+                if let Some(coins) = radio.coins_at(key, &mut self.errands.looking).await {
                     self.on_look(coins)?;
                 }
             }

@@ -17,6 +17,9 @@ use crate::{ChainAnswer, ChainQuery, Input, LinkId, Output, Wallet};
 
 const CHAIN_RETRY: Duration = Duration::from_millis(200);
 
+/// One question at most. Dropping it drops the answer.
+pub(super) type CoinsQuery = JoinSet<Result<Vec<Coin>, ChainError>>;
+
 /// A server that has failed every attempt since some moment.
 #[derive(Clone, Debug)]
 pub struct Outage {
@@ -95,17 +98,29 @@ impl Radio {
         }
     }
 
-    /// `None`, after a pause, if the chain cannot be reached.
-    pub async fn coins_at(&mut self, key: &VerifyKey) -> Option<Vec<Coin>> {
-        let coins = self.chain.coins(key).await;
-        match &coins {
-            Ok(_) => self.chain_outage = None,
-            Err(error) => {
-                Outage::note(&mut self.chain_outage, error);
-                sleep(CHAIN_RETRY).await;
-            }
+    /// `None` if the chain cannot be reached. Safe to cancel: the question goes on in
+    /// `asking`, and the next call takes its answer.
+    pub async fn coins_at(&mut self, key: VerifyKey, asking: &mut CoinsQuery) -> Option<Vec<Coin>> {
+        if asking.is_empty() {
+            let (chain, is_retry) = (self.chain.clone(), self.chain_outage.is_some());
+            asking.spawn(async move {
+                if is_retry {
+                    sleep(CHAIN_RETRY).await;
+                }
+                chain.coins(&key).await
+            });
         }
-        coins.ok()
+        let joined = asking.join_next().await.expect("it has a task");
+        let coins = joined.expect("a query is aborted only with its set");
+        self.note_chain(coins)
+    }
+
+    fn note_chain<T>(&mut self, answer: Result<T, ChainError>) -> Option<T> {
+        match &answer {
+            Ok(_) => self.chain_outage = None,
+            Err(error) => Outage::note(&mut self.chain_outage, error),
+        }
+        answer.ok()
     }
 
     pub fn unanswered_dial(&self, wallet: &Wallet) -> Option<String> {
@@ -142,11 +157,7 @@ impl Radio {
                 }
                 Some(joined) = self.chain_query.join_next() => {
                     let answer = joined.expect("a query is aborted only with the radio");
-                    match &answer {
-                        Ok(_) => self.chain_outage = None,
-                        Err(error) => Outage::note(&mut self.chain_outage, error),
-                    }
-                    return Input::Chain(answer.ok());
+                    return Input::Chain(self.note_chain(answer));
                 }
             }
         }

@@ -54,3 +54,55 @@ fn a_second_restore_that_reads_its_diary_before_the_chain_uses_no_event_number_a
     let new = event_numbers(&shell, "third", "b");
     assert!(new.len() > 1 && new.first() > old.last(), "{old:?} and then {new:?}");
 }
+
+#[test]
+fn a_file_that_is_restored_in_place_uses_no_event_number_of_the_one_that_replaced_it() {
+    let shell = Rehearsal::start("--block-ms 300 --replicas 1");
+    let bob = shell.alice_and_bob();
+    restore(&shell, "spare");
+    for id in 0..6 {
+        shell.ok(&format!("wallet pay -w spare {bob} 7 --id {id} --wait 90"));
+    }
+    let spares = event_numbers(&shell, "spare", "a");
+    shell.fails("wallet sync -w alice --wait 90", 1, "read-only");
+    restore(&shell, "alice");
+    let own = event_numbers(&shell, "alice", "b");
+    assert!(own.iter().all(|it| !spares.contains(it)), "{spares:?} and {own:?}");
+}
+
+/// Alice's machine has an order queued when it is cut off, and a spare repeats that order.
+fn with_order_repeated_on_a_spare() -> Rehearsal {
+    let shell = Rehearsal::start("--block-ms 300 --penalty-window 10 --replicas 1");
+    let pay = format!("wallet pay {} 1000 --id 7", shell.alice_and_bob());
+    shell.ok(&format!("{pay} -w alice --offline"));
+    restore(&shell, "spare");
+    shell.ok(&format!("{pay} -w spare --wait 90"));
+    shell.ok("wallet sync -w spare --wait 90");
+    shell
+}
+
+fn assert_ends_in_doubt(shell: &Shell) {
+    let statuses = eventually(|| {
+        let _ = shell.feed("wallet sync -w alice --wait 5", "");
+        let statuses = shell.statuses("alice");
+        if statuses.contains(&"queued".into()) {
+            Err(format!("{statuses:?}"))
+        } else {
+            Ok(statuses)
+        }
+    });
+    assert!(!statuses.contains(&"rejected".into()), "{statuses:?}");
+    assert!(statuses.contains(&"elsewhere".into()), "{statuses:?}");
+}
+
+#[test]
+fn a_superseded_file_does_not_call_an_order_rejected_that_its_successor_has_repeated() {
+    assert_ends_in_doubt(&with_order_repeated_on_a_spare());
+}
+
+#[test]
+fn a_file_that_is_restored_in_place_does_not_call_an_order_rejected_that_a_spare_has_repeated() {
+    let shell = with_order_repeated_on_a_spare();
+    restore(&shell, "alice");
+    assert_ends_in_doubt(&shell);
+}

@@ -145,3 +145,17 @@ fn a_sync_through_a_daemon_succeeds_only_if_the_relay_answers() {
     });
     market.ok("wallet sync -w bob --wait 90");
 }
+
+#[test]
+fn one_event_calls_an_order_paid_though_the_daemon_starts_after_its_payment() {
+    let market = Market::open();
+    let request = market.scan("wallet invoice -w bob --order A17 --amount 2551");
+    market.ok(&format!("wallet pay -w alice '{request}' --wait 90"));
+    market.sync_until("bob", |it| it["spendable"] == 1_002_551);
+    let secret = token(&market, "bob", "till --may read");
+    let daemon = Daemon::start(&market, "bob");
+    let events = daemon.client(&secret).list("/v1/events?after=0", "events");
+    let its_own = events.iter().filter(|it| it["order"] == "A17");
+    let told = its_own.map(|it| (it["kind"].as_str().unwrap(), it["order_state"].as_str()));
+    assert_eq!(Vec::from_iter(told), [("pending", None), ("received", Some("paid"))]);
+}

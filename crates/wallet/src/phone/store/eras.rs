@@ -51,12 +51,21 @@ impl Store {
     }
 
     /// The events from here on follow the restore at `height`, as do those that have waited for it.
-    pub(super) fn note_era(&self, writing: &Writing, height: Height) -> Result<(), Problem> {
+    /// Only a file's own restore may begin an era, as another copy numbers its events in its own.
+    pub(super) fn note_era(
+        &self,
+        writing: &Writing,
+        height: Height,
+        may_begin: bool,
+    ) -> Result<(), Problem> {
         let Eras(mut all) = self.read_eras()?;
         if all.last().is_some_and(|it| it.1 == height) {
             return Ok(());
         }
         let begun = all.pop_if(|it| it.1 == Eras::UNKNOWN_HEIGHT);
+        if begun.is_none() && !may_begin {
+            return Ok(());
+        }
         all.push((begun.map_or(self.last_event()?, |it| it.0), height));
         all.drain(..all.len().saturating_sub(MAX_ERAS));
         Eras(all).put(writing)
