@@ -19,4 +19,5 @@ mod scene;
 mod short_way;
 mod slow_relays;
 mod syncs;
+mod verdicts;
 mod waits;

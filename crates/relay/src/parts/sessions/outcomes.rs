@@ -23,6 +23,9 @@ const NARROW_PORTION: usize = 100;
 const BRIEF_PORTION: usize = 256;
 /// Their frames then stay small, so that the phone can time them.
 const BRIEFS_IN_A_MESSAGE: usize = 32;
+/// Of those whose locks are gone. With their preimages they fill an eighth of a phone's queue at most,
+/// and any more follow as the link drains.
+const GREETING_VERDICTS: usize = 2048;
 
 /// The payments whose outcomes a session has yet to tell, refunds first. Their holds stand.
 #[derive(Default)]
@@ -57,21 +60,28 @@ impl Session {
         let record = self.tag.and_then(|tag| channels.get(&tag));
         // Its lock may stand untaken, long after the relay has stopped waiting for that.
         let is_closing = record.is_some_and(|it| matches!(it.phase, Phase::Closing(_)));
+        let (mut room, mut overflow) = (GREETING_VERDICTS, Vec::new());
         for mail in mail.of(self.phone) {
-            let may_stand = mail.claim.is_some() || mail.verdict.is_none() || is_closing;
-            let revealed = mail.preimage.filter(|_| may_stand);
-            revealed.inspect(|&preimage| self.tell(&ToPhone::Revealed(preimage)));
+            let is_open = mail.claim.is_some() || mail.verdict.is_none();
             let (hash, verdict) = (mail.letter.face.hash, mail.untold_verdict());
-            match verdict {
-                Some(Verdict::Delivered) if channel.is_some() && !may_stand => verdicts.push(mail),
-                Some(verdict) => self.tell(&ToPhone::Verdict(hash, verdict)),
-                None => {}
+            if verdict == Some(Verdict::Delivered) && channel.is_some() && !is_open && !is_closing {
+                verdicts.push(mail);
+                continue;
+            }
+            let revealed = mail.preimage.filter(|_| is_open || is_closing);
+            if is_open || room > 0 {
+                room -= usize::from(!is_open && (revealed.is_some() || verdict.is_some()));
+                revealed.inspect(|&preimage| self.tell(&ToPhone::Revealed(preimage)));
+                verdict.inspect(|&verdict| self.tell(&ToPhone::Verdict(hash, verdict)));
+            } else {
+                overflow.extend(revealed.map(|_| Reminder::Revealed(hash)));
+                overflow.extend(verdict.map(|_| Reminder::Verdict(hash)));
             }
         }
         // The phone may have yet to hear the latest.
         verdicts.sort_by_key(|it| Reverse(it.letter.face.expiry));
         let verdicts = verdicts.iter().map(|it| Reminder::Verdict(it.letter.face.hash));
-        self.untold.reminders = verdicts.chain(outcomes).collect();
+        self.untold.reminders = overflow.into_iter().chain(verdicts).chain(outcomes).collect();
         self.remind_in_greeting(mail, payments);
     }
 

@@ -1,5 +1,5 @@
-//! Telling a phone again of the deliveries that it has not acknowledged, as its towers lack their
-//! pages. Their locks are gone, so they go behind all else, a portion at a time.
+//! Telling a phone again of the endings that it has not acknowledged, as it has missed them or its
+//! towers lack their pages. Their locks are gone, so they go a portion at a time, as the link drains.
 
 use std::collections::VecDeque;
 
@@ -16,9 +16,13 @@ use crate::parts::payments::Payments;
 const LEAST_PORTION: usize = 16;
 /// So such portions use a quarter of the narrowest link.
 const PAUSE_MS: u64 = LETTER_BATCH_MS / 2;
+/// A verdict is a quarter as long as a letter. So of the letters that a link carries in a batch's time,
+/// one in this many is the portion that uses a quarter of it.
+const LETTERS_FOR_A_VERDICT: usize = 2;
 
 #[derive(Clone, Copy)]
 pub(super) enum Reminder {
+    Revealed(PaymentHash),
     Verdict(PaymentHash),
     Outcome(PaymentHash),
 }
@@ -27,6 +31,7 @@ impl Reminder {
     /// `None` once the phone has acknowledged it.
     fn message(self, mail: Mailbox, payments: &Payments) -> Option<ToPhone> {
         Some(match self {
+            Self::Revealed(hash) => ToPhone::Revealed(mail.get(&hash)?.preimage?),
             Self::Verdict(hash) => ToPhone::Verdict(hash, mail.get(&hash)?.untold_verdict()?),
             Self::Outcome(hash) => ToPhone::Outcome(payments.get(&hash)?.untold_outcome()?),
         })
@@ -38,8 +43,8 @@ pub(super) struct Reminders {
     line: VecDeque<Reminder>,
     /// The end of the last portion, and its size.
     last: Option<(Reminder, usize)>,
-    /// When the next portion goes, though the last is not acknowledged.
-    next_ms: Option<u64>,
+    /// When it was sent.
+    sent_ms: Option<u64>,
 }
 
 impl FromIterator<Reminder> for Reminders {
@@ -53,22 +58,38 @@ impl Session {
         self.remind(LEAST_PORTION, mail, payments);
     }
 
-    /// A portion that is acknowledged is followed at once, by a larger one.
+    /// A portion that is acknowledged is followed at once, by a larger one. Otherwise the next follows
+    /// after a pause, and is small unless the phone still talks on a link that has proved wide.
     pub fn remind_further(
         &mut self,
         (mail, payments): (&Mailboxes, &Payments),
         now_ms: u64,
         effects: &mut Effects,
     ) {
-        let is_idle = self.is_ready() && self.untold.is_empty() && self.letters.shown.is_empty();
-        let Reminders { line, last, next_ms } = &mut self.untold.reminders;
+        let Reminders { line, last, sent_ms } = &mut self.untold.reminders;
         let Some((last, size)) = last.filter(|_| !line.is_empty()) else { return };
-        let next_ms = *next_ms.get_or_insert(now_ms + PAUSE_MS);
-        if is_idle && last.message(mail.mailbox(self.phone), payments).is_none() {
-            let most = self.letters.shown.most().unwrap_or(MAX_ANNOUNCED_LETTERS);
-            self.remind((4 * size).min(most).max(LEAST_PORTION), mail, payments);
-        } else if is_idle && effects.is_due(next_ms, Timer::Session(self.connection)) {
-            self.remind(LEAST_PORTION, mail, payments);
+        let sent_ms = *sent_ms.get_or_insert(now_ms);
+        if !self.is_ready() || !self.untold.is_empty() {
+            return;
+        }
+        let shown = &self.letters.shown;
+        let carried = shown.most().or(shown.busy_places()).map(|it| it.min(MAX_ANNOUNCED_LETTERS));
+        let wide = carried.filter(|_| !shown.is_narrow());
+        // A busy payee always has letters, so they slow the portions only on a link that may be narrow.
+        let has_room = shown.is_empty() || wide.is_some();
+        let next_ms = sent_ms + if has_room { PAUSE_MS } else { 2 * PAUSE_MS };
+        let portion = if has_room && last.message(mail.mailbox(self.phone), payments).is_none() {
+            (4 * size).min(carried.unwrap_or(MAX_ANNOUNCED_LETTERS))
+        } else if effects.is_due(next_ms, Timer::Session(self.connection)) {
+            let talks = self.presence.heard_ms() > sent_ms;
+            wide.filter(|_| talks).map_or(0, |letters| letters / LETTERS_FOR_A_VERDICT)
+        } else {
+            return;
+        };
+        self.remind(portion.max(LEAST_PORTION), mail, payments);
+        self.untold.reminders.sent_ms = Some(now_ms);
+        if !self.untold.reminders.line.is_empty() {
+            effects.is_due(now_ms + PAUSE_MS, Timer::Session(self.connection));
         }
     }
 
@@ -76,7 +97,7 @@ impl Session {
         let mail = mail.mailbox(self.phone);
         let reminders = &mut self.untold.reminders;
         let told = Vec::from_iter(reminders.line.drain(..portion.min(reminders.line.len())));
-        (reminders.last, reminders.next_ms) = (told.last().map(|&it| (it, portion)), None);
+        (reminders.last, reminders.sent_ms) = (told.last().map(|&it| (it, portion)), None);
         told.iter().filter_map(|it| it.message(mail, payments)).for_each(|it| self.tell(&it));
     }
 }
