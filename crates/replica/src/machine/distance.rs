@@ -38,6 +38,8 @@ pub(super) struct Distance {
     heard: Option<(u64, u64)>,
     /// The last two round trips. One alone may have waited out a stall.
     round_trips: [u64; 2],
+    /// Since this process began. A queue does not change it.
+    least_round_trip: Option<u64>,
     delays: Delays,
 }
 
@@ -84,6 +86,8 @@ impl Distance {
         self.heard = Some((sent_tick, now));
         if let Some(echo) = echo {
             self.round_trips = [self.round_trips[1], now.saturating_sub(echo)];
+            let least = self.least_round_trip.unwrap_or(u64::MAX);
+            self.least_round_trip = Some(least.min(self.round_trips[1]));
             if self.round_trips[1] > NEAR_TICKS {
                 self.delays.note(self.round_trips[1], now);
             }
@@ -92,14 +96,12 @@ impl Distance {
 
     /// The next link crosses the same network.
     pub fn on_link_failed(&mut self) {
-        *self = Self { delays: self.delays, ..Self::default() };
+        let Self { delays, least_round_trip, .. } = *self;
+        *self = Self { delays, least_round_trip, ..Self::default() };
     }
 
-    /// The round trip, or for how long a message that comes every `usual_gap` has been overdue.
-    pub fn delay(&self, usual_gap: u64, now: u64) -> u64 {
-        let overdue =
-            self.heard.map_or(0, |(_, arrived)| (now - arrived).saturating_sub(usual_gap));
-        overdue.max(self.round_trips[0].min(self.round_trips[1]))
+    pub fn least_round_trip(&self) -> u64 {
+        self.least_round_trip.unwrap_or(0)
     }
 
     /// The election's clock counts one tick in this many.

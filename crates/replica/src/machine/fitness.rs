@@ -138,7 +138,7 @@ impl Fitness {
         let has_enough_cores = theirs.millicores >= ENOUGH_MILLICORES.min(own.millicores / 8 * 7);
         // A move makes every phone dial again, which is worse than any wait that is kept up with.
         let falls_behind = own.is_starved && !own.has_time;
-        let is_calm = own.has_time && !own.is_starved && !heir.is_resting;
+        let is_calm = own.has_time && !own.is_starved && !own.is_jammed && !heir.is_resting;
         let causes = [
             (Cause::OldDirectory, own.is_outdated),
             (Cause::Damage, !self.is_sound),

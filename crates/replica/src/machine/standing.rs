@@ -2,7 +2,7 @@
 
 use raft::{ProgressState, StateRole};
 
-use super::election::{HEARTBEAT_TICKS, MAX_WRITE_TICKS};
+use super::election::MAX_WRITE_TICKS;
 use super::message::Health;
 use super::succession::in_ms;
 use super::{Machine, Move, raft_id};
@@ -29,8 +29,10 @@ pub struct Standing {
     pub leader: Option<usize>,
     /// That one's [`Vitals::has_time`](crate::Vitals::has_time).
     pub leader_has_time: bool,
-    /// On a follower: what the network alone would make a commit take through it, to within a tick.
-    pub leader_delay_ms: u32,
+    /// The round trip to the furthest other replica, with no queue, to within a tick.
+    pub way_ms: u32,
+    /// On a leader: what a write has lately taken on the slowest disk of the group.
+    pub disks_ms: u32,
     /// On a leader that is handing over.
     pub heir: Option<usize>,
     /// How it came to lead, if not by an ordinary election.
@@ -73,9 +75,11 @@ impl Machine {
             in_step: if leads { 1 + self.others().filter(is_in_step).count() } else { 0 },
             leader,
             leader_has_time: leaders_fitness.is_some_and(|it| it.vitals.has_time),
-            leader_delay_ms: leader.map_or(0, |it| {
-                in_ms(self.peers[it].distance.delay(HEARTBEAT_TICKS as u64, self.ticks))
-            }),
+            way_ms: in_ms(
+                self.peers.iter().map(|it| it.distance.least_round_trip()).fold(0, u64::max),
+            ),
+            disks_ms: (self.others().filter_map(|it| self.fitness_of(it)))
+                .fold(self.fitness.disk_ms, |ms, it| ms.max(it.disk_ms)),
             heir: raft.lead_transferee.map(|id| id as usize - 1),
             inherited: self.inherited().filter(|_| leads),
             mates_days: [0, 1].map(|mate| self.peers.iter().filter_map(|it| it.day).nth(mate)),

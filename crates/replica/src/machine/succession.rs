@@ -26,7 +26,7 @@ const ORDER_SPREAD_TICKS: u64 = 1200;
 /// site can leave one machine with far more than its share.
 const HOMING_TICKS: (u64, u64) = (200, 400);
 /// In a jam every machine seems busy or far, and a move would add all its phones' dials. A leader
-/// then bears those two for this long, or up to twice that.
+/// then bears those, and a slow chain, for this long, or up to twice that.
 const JAM_TICKS: u64 = 1200;
 /// While a replica is missing, the machines that are left have its work too, and all are busy. A
 /// leader then bears a lack of CPU or a slow chain this many times as long.
@@ -195,9 +195,13 @@ impl Machine {
         let Some((cause, heir)) = best else { return };
         let is_due = match cause {
             Cause::Order => *order_ticks >= order_patience + self.run % order_spread,
-            Cause::BusyMachine | Cause::Distance if self.fitness.vitals.is_jammed => {
+            Cause::BusyMachine | Cause::Distance | Cause::SlowChain
+                if self.fitness.vitals.is_jammed =>
+            {
                 *trouble_ticks >= JAM_TICKS + self.run % JAM_TICKS
             }
+            // One lucky answer makes an heir seem better for two seconds.
+            Cause::NoChain if !is_whole => *trouble_ticks >= 4 * PATIENCE_TICKS,
             Cause::BusyMachine => *trouble_ticks * u64::from(haste) >= own_turn_ticks,
             Cause::SlowChain if !is_whole => *trouble_ticks >= own_turn_ticks,
             Cause::OldDirectory | Cause::Damage => true,

@@ -102,6 +102,18 @@ fn a_false_election_is_not_repeated() {
 }
 
 #[test]
+fn a_leader_that_may_have_been_replaced_bears_its_partners_silence_for_less() {
+    for seed in 0..4 {
+        let (mut cluster, leader) = serving(seed);
+        cluster.conditions.load = 0.005;
+        cluster.isolate((leader + 1) % 3);
+        cluster.run_for(2000);
+        cluster.isolate((leader + 2) % 3);
+        assert!(cluster.reaches(12_000, |it| !it.believes_it_leads(leader)), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_leader_sits_out_its_partners_silence_only_if_the_third_is_gone_and_not_for_ever() {
     // The third is marked as away after 10 s.
     for (seed, gone_ms) in (0..12).zip([0, 2000, 15_000].into_iter().cycle()) {
@@ -119,7 +131,10 @@ fn a_leader_sits_out_its_partners_silence_only_if_the_third_is_gone_and_not_for_
         assert!(!cluster.reaches(9000, stands_down), "seed {seed}");
         (cluster.cut[leader][partner], cluster.cut[partner][leader]) = (false, false);
         assert!(commits_within(&mut cluster, 1000) && cluster.newest_term() == term, "seed {seed}");
+        cluster.run_for(10_000);
         cluster.isolate(partner);
-        assert!(cluster.reaches(12_000, stands_down), "seed {seed}");
+        // By now the third is marked, so that no other leader can be serving.
+        assert!(!cluster.reaches(29_000, stands_down), "seed {seed}");
+        assert!(cluster.reaches(3000, stands_down), "seed {seed}");
     }
 }

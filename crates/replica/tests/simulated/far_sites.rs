@@ -47,16 +47,15 @@ fn jitter_is_no_distance() {
 }
 
 #[test]
-fn a_follower_tells_how_late_the_network_is_and_not_how_slow_the_disks_are() {
-    let mut cluster = Cluster::new(0);
-    cluster.conditions.load = 0.005;
-    cluster.run_for(5000);
-    let mut delay_ms = |slowness_ms, distance_ms| {
-        (cluster.slowness_ms, cluster.distance_ms) = ([slowness_ms; 3], [distance_ms; 3]);
+fn a_replica_tells_how_long_the_way_is_and_not_how_slow_the_disks_or_the_queues_are() {
+    for (distance_ms, way_ms) in [(0, 0..=50), (200, 350..=450)] {
+        let mut cluster = Cluster::new(0);
+        (cluster.conditions.load, cluster.distance_ms) = (0.005, [distance_ms; 3]);
+        cluster.run_for(10_000);
+        (cluster.slowness_ms, cluster.distance_ms) = ([300; 3], [distance_ms + 100; 3]);
         cluster.run_for(5000);
-        let follower = (cluster.leader().unwrap() + 1) % 3;
-        cluster.processes[follower].as_ref().unwrap().machine.standing().leader_delay_ms
-    };
-    assert!(delay_ms(0, 0) <= 50 && delay_ms(800, 0) <= 50);
-    assert!((350..=450).contains(&delay_ms(0, 200)));
+        let leader = cluster.leader().unwrap();
+        let standing = cluster.processes[leader].as_ref().unwrap().machine.standing();
+        assert!(way_ms.contains(&standing.way_ms) && standing.disks_ms >= 250, "{standing:?}");
+    }
 }

@@ -203,7 +203,7 @@ fn a_replica_that_is_elected_again_in_a_lasting_cut_hands_over_again() {
     let heir = cluster.leader().unwrap();
     cluster.crash(heir);
     assert!(cluster.reaches(2000, |it| it.leader() == Some(first)));
-    cluster.run_for(3000);
+    cluster.run_for(7500);
     assert_eq!((cluster.leader(), cluster.newest_term()), (Some(3 - first - heir), term + 3));
 }
 
@@ -242,8 +242,9 @@ fn a_leader_that_has_left_a_busy_machine_is_back_soon_after_its_rest() {
 }
 
 #[test]
-fn in_a_jam_a_leader_bears_a_busy_machine_or_a_long_way_for_a_minute() {
-    for (vitals, distance_ms) in [(starved(200), 0), (SOUND, 200)] {
+fn in_a_jam_a_leader_bears_a_busy_machine_a_long_way_or_a_slow_chain_for_a_minute() {
+    let slow_chain = Vitals { chain_ms: 1000, ..SOUND };
+    for (vitals, distance_ms) in [(starved(200), 0), (SOUND, 200), (slow_chain, 0)] {
         let (mut cluster, leader, term) = lightly_loaded(0);
         report(&mut cluster, leader, [Vitals { is_jammed: true, ..vitals }, SOUND, SOUND]);
         cluster.distance_ms[leader] = distance_ms;
