@@ -5,6 +5,7 @@ pub(crate) mod closed_claims;
 pub(crate) mod direct;
 pub(crate) mod heights;
 pub(crate) mod keys;
+pub(crate) mod repeats;
 pub(crate) mod requests;
 pub(crate) mod route;
 pub(crate) mod silences;
@@ -18,6 +19,7 @@ use crate::parts::towers::asking::Asking;
 use crate::parts::towers::direct::Direct;
 use crate::parts::towers::heights::KnownHeight;
 use crate::parts::towers::keys::Keys;
+use crate::parts::towers::repeats::Repeats;
 use crate::parts::towers::requests::{Errand, Requests, Sent, Wait};
 use crate::parts::towers::route::{Route, Routing};
 use crate::records::status::Refusal;
@@ -36,6 +38,7 @@ enum Recount {
 pub(crate) struct Towers {
     pub routing: Routing,
     pub asking: Asking,
+    pub repeats: Repeats,
     pub requests: Requests,
     pub height: KnownHeight,
     pub keys: Keys,
@@ -107,6 +110,7 @@ impl Towers {
 
     pub fn give_up(&mut self, number: u32, context: &Context) {
         let (now_ms, towers) = (context.now_ms(), self);
+        towers.repeats.on_failure(number, now_ms);
         for sent in towers.requests.give_up(number) {
             towers.routing.on_failure(sent.route, sent.errand.is_upload(), now_ms);
         }
@@ -164,6 +168,9 @@ impl Towers {
     pub fn on_quorum(&mut self, route: Route, is_upload: bool) {
         self.routing.on_quorum(route, is_upload);
         self.asking = Asking::default();
+        if is_upload {
+            self.repeats = Repeats::default();
+        }
         self.refusal.take_if(|it| is_upload || *it == Refusal::Behind);
     }
 

@@ -129,6 +129,10 @@ impl Requests {
         self.last_number
     }
 
+    pub fn last_number(&self) -> u32 {
+        self.last_number
+    }
+
     pub fn add(&mut self, sent: Sent, wait: Wait) -> u32 {
         if self.open.len() == MAX_REQUESTS {
             self.open.pop_first();
@@ -169,6 +173,18 @@ impl Requests {
 
     pub fn awaits(&self, errand: Errand) -> bool {
         self.open.values().any(|it| it.is_awaited() && it.sent.errand.covers(errand))
+    }
+
+    /// When the oldest that is still awaited was sent.
+    pub fn awaited_upload_ms(&self) -> Option<u64> {
+        let uploads = self.open.values().filter(|it| it.is_awaited() && it.sent.errand.is_upload());
+        uploads.map(|it| it.sent.at_ms).min()
+    }
+
+    pub fn may_be_uploading(&self, directory: &Directory) -> bool {
+        let mut uploads =
+            self.open.values().filter(|it| it.is_awaited() && it.sent.errand.is_upload());
+        uploads.any(|it| it.answers.len() < directory.quorum(it.sent.group))
     }
 
     pub fn awaits_relayed_upload(&self) -> bool {

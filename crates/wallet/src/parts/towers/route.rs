@@ -175,7 +175,7 @@ impl Routing {
         holds(!is_quick || self.failed_ms.is_none(), "a phone pauses only after many failures")
     }
 
-    fn allows(&self, route: Route) -> bool {
+    pub fn allows(&self, route: Route) -> bool {
         self.furthest.is_none_or(|furthest| route.offset() <= furthest)
     }
 

@@ -8,9 +8,9 @@ use tallyfern_wire::phone::Question;
 use crate::borrows::ConsultTowersHandler;
 use crate::parts::towers::heights::Heights;
 use crate::parts::towers::requests::Wait;
-use crate::parts::towers::route::TRIES_LEFT;
+use crate::parts::towers::route::{Route, TRIES_LEFT};
 use crate::records::home::Home;
-use crate::timing::idle_silence_ms;
+use crate::timing::{OWED_PATIENCE_MS, idle_silence_ms};
 
 impl ConsultTowersHandler<'_> {
     /// The question that rides on the hello.
@@ -36,6 +36,42 @@ impl ConsultTowersHandler<'_> {
         self.follow_route();
         self.copy_claim_to_relay();
         self.copy_penalties_to_relay();
+        self.repeat_through_relay();
+    }
+
+    fn repeat_through_relay(&mut self) {
+        let is_named =
+            self.conversation().trading_session().is_some_and(|session| session.is_named());
+        let is_open = self.channels.home.as_ref().is_some_and(|home| !home.is_closed());
+        let towers = &*self.towers;
+        if !(is_named && is_open) || towers.requests.awaits_relayed_upload() {
+            return;
+        }
+        let Some(direct_ms) = towers.requests.awaited_upload_ms() else { return };
+        // A narrow link has no room for another copy, until answers show that the direct ones have passed.
+        let may_be_narrow = self.speed().has_been_slow() || self.link.seemed_narrow();
+        let is_uploading = may_be_narrow && towers.requests.may_be_uploading(&self.directory);
+        if self.towers.repeats.waits_for_link(is_uploading, self.context.now_ms()) {
+            return;
+        }
+        let (errand, now_ms) = (self.claims().errand(), self.context.now_ms());
+        let next_ms = self.towers.repeats.next_ms(direct_ms);
+        if !errand.is_upload() || !self.effects.is_due(self.context, next_ms) {
+            return;
+        }
+        let (first, towers) = (self.heights().first_route(), &mut *self.towers);
+        let first = if towers.routing.allows(first) { first } else { Route::default() };
+        let twin = towers.routing.twin_of(first).filter(|_| towers.repeats.is_turn_of_twin());
+        // Or a relay that failed many could push a direct request off the list.
+        towers.repeats.last_request().into_iter().for_each(|it| towers.requests.forget(it));
+        let mut silent_at_ms = now_ms + OWED_PATIENCE_MS;
+        self.upload(errand, twin.unwrap_or(first), |wallet, bytes| {
+            silent_at_ms += wallet.speed().upload_ms(bytes);
+            Wait::GivenUp
+        });
+        self.effects.is_due(self.context, silent_at_ms);
+        let towers = &mut *self.towers;
+        towers.repeats.on_sent(towers.requests.last_number(), silent_at_ms);
     }
 
     /// A claim record that has gone directly takes the relay too, which is one round trip in place
