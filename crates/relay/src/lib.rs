@@ -113,6 +113,7 @@ pub use invariants::Broken;
 pub use io::{Input, Node, Outbid, Output, Turn, timed_out};
 pub use old_cutoffs::payments_with_old_cutoffs;
 pub use parts::books::Stocktaking;
+pub use parts::pace::Delays;
 pub use parts::seeds::channel_keys;
 pub use parts::utxos::FEE_RESERVE;
 pub use relay::Relay;

@@ -43,6 +43,8 @@ pub(crate) const BUSY_COMMIT_MS: u64 = 400;
 pub(crate) const IDLE_BEHIND_MS: u64 = 4000;
 /// For this long after its greeting, what a phone starts belongs to its wake, and waits no second time.
 pub(crate) const WAKE_MS: u64 = 5000;
+/// While the brake is on, it keeps the wake's place for this long after the phone first called.
+pub(crate) const BRAKED_WAKE_MS: u64 = 30_000;
 /// A claim that has waited this long is next, or a stream of nearer deadlines would keep it waiting
 /// for ever (promise 3).
 pub(crate) const LINE_OVERDUE_MS: u64 = 8000;
@@ -74,6 +76,8 @@ pub(crate) const OVERLOAD_PAUSE_US: u64 = 20_000;
 /// A new leader's links to towers and relays are up by then. A greeting without them would lack the
 /// height and the draft, which costs its phone two round trips.
 pub(crate) const TAKEOVER_PAUSE_US: u64 = 60_000;
+/// By then idle phones have found a new leader by their pings. Until then it summons those with news.
+pub(crate) const SUMMONS_MS: u64 = 30_000;
 /// A slower commit counts as this slow, so that one hang does not hold claims up for long.
 pub(crate) const LONGEST_COMMIT_MS: u64 = 3000;
 

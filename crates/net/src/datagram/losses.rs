@@ -39,6 +39,8 @@ pub struct Losses {
     earlier_run: CleanRun,
     /// A bit for each of the last packets, which is set if that was lost.
     latest: u32,
+    /// So many more must arrive, before a server's word of a crowd is out of date.
+    crowded_for: u8,
 }
 
 impl Losses {
@@ -55,19 +57,35 @@ impl Losses {
         self.latest = u32::MAX;
     }
 
+    /// A server has said that the network is short of packets.
+    pub fn note_crowd(&mut self) {
+        self.crowded_for = TELLING_RUN;
+        self.note_congestion();
+    }
+
+    pub fn is_in_crowd(&self) -> bool {
+        self.crowded_for > 0
+    }
+
     /// A packet has come, and the `missed` ones before it have not.
     pub fn note_arrival(&mut self, missed: u32) {
         (0..missed.min(u32::BITS)).for_each(|_| self.note_loss());
         (self.run, self.latest) = (self.run.saturating_add(1), self.latest << 1);
+        self.crowded_for = self.crowded_for.saturating_sub(1);
     }
 
     pub fn note_loss(&mut self) {
-        *self = Self { has_lost: true, latest: self.latest << 1 | 1, ..Self::default() };
+        let (latest, crowded_for) = (self.latest << 1 | 1, self.crowded_for);
+        *self = Self { has_lost: true, latest, crowded_for, ..Self::default() };
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.latest.count_ones() >= CONGESTED
     }
 
     pub fn copies_of(&self, bytes: usize) -> u8 {
         match self.run {
-            _ if self.latest.count_ones() >= CONGESTED => 0,
+            _ if self.is_congested() => 0,
             _ if self.clean_run().is_long() => 0,
             _ if self.has_lost => 2,
             ..TELLING_RUN if bytes <= SMALL_BYTES => 2,

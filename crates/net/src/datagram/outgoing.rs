@@ -17,6 +17,8 @@ const MAX_COPIED_BYTES: usize = 4800;
 const MAX_UNTRIED_BYTES: usize = 2200;
 /// Nobody waits for a frame this small, and an idle phone sends little else. It gets no copy.
 const PING_BYTES: usize = 5;
+/// A ping that follows so long a silence is an idle phone's.
+const IDLE: Duration = Duration::from_secs(10);
 /// A window holds one flight for this many of its bytes. Later frames wait, and leave together.
 const BYTES_A_FLIGHT: usize = 400;
 /// About what a datagram adds to its data, with IP's headers.
@@ -161,6 +163,12 @@ impl Outgoing {
     /// The most data in one datagram that has arrived.
     pub fn largest_arrived_bytes(&self) -> usize {
         self.largest_arrived_bytes
+    }
+
+    /// Whether such a ping is all that is under way.
+    pub fn is_idle_ping(&self) -> bool {
+        let is_late = |it: &Flight| it.tries.began() >= self.progress_at + IDLE;
+        self.kept.len() <= PING_BYTES && self.flights.first().is_some_and(is_late)
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -342,6 +350,10 @@ impl Outgoing {
             tries.began().max(self.progress_at).max(self.dial_clears_at)
                 + round_trip.patience(tries.round(), flight.bytes())
         })
+    }
+
+    pub fn drop_all_copies(&mut self) {
+        self.flights.iter_mut().for_each(|flight| flight.tries.drop_copies());
     }
 
     pub fn drop_copies(&mut self) {

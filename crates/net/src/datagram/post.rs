@@ -3,11 +3,11 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tokio::sync::Mutex;
 
 use super::carrier::Carrier;
-use super::door::Door;
 use super::exchange::Exchange;
 use super::routes::{Inbox, Source};
 use super::{Datagram, Id, Notice, Sealed};
@@ -22,7 +22,19 @@ pub struct Post {
     exchange: Exchange,
     /// For a switchboard that listens too.
     pub news: News,
-    pub door: Door,
+    is_crowded: AtomicBool,
+}
+
+impl Switchboard {
+    /// The network is short of packets. Connections then send no copies, and each caller gets a
+    /// receipt, which tells it to send none and to leave TCP alone.
+    pub fn set_crowded(&self, is_crowded: bool) {
+        self.post().is_crowded.store(is_crowded, Relaxed);
+    }
+
+    pub(super) fn is_crowded(&self) -> bool {
+        self.post().is_crowded.load(Relaxed)
+    }
 }
 
 impl Post {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{MAX_DATAGRAM_BYTES, Outlook, Urgency};
+use super::{MAX_DATAGRAM_BYTES, Outlook};
 
 /// An acknowledgement waits this long for an answer to ride with.
 pub const ACK_DELAY: Duration = Duration::from_millis(60);
@@ -24,10 +24,15 @@ pub const SLOW_BYTE: Duration = Duration::from_millis(1);
 const SHARERS: u32 = 4;
 /// Above the longest round trip, in milliseconds.
 const SHARED_BIT: u16 = 1 << 15;
+/// The longest round trip fits in these. The two bits between are ignored.
+const MS_BITS: u16 = (1 << 13) - 1;
 /// Headers, and the answer that an acknowledgement rides with.
 const ANSWER_BYTES: usize = 600;
 /// The first try and the next come with a copy, and at the same pace. Then the pauses double.
 const EAGER_ROUNDS: u32 = 2;
+/// The least patience where nobody is in a hurry. It outlasts a full queue each way, as what is sent
+/// again into one only keeps it full.
+const UNHURRIED: Duration = Duration::from_millis(700);
 
 #[derive(Clone, Copy, Debug)]
 pub struct RoundTrip {
@@ -37,14 +42,23 @@ pub struct RoundTrip {
     /// The first exchange is a large one. Pings would hide that a link is narrow.
     began_slow: bool,
     is_shared: bool,
+    is_unhurried: bool,
     shortest: Duration,
 }
 
 impl RoundTrip {
     pub fn guess(remembered: Duration) -> Self {
         let smoothed = remembered.clamp(LEAST_GUESS, LONGEST);
-        let (variation, is_measured, began_slow, is_shared) = Default::default();
-        Self { smoothed, variation, is_measured, began_slow, is_shared, shortest: smoothed }
+        let (variation, is_measured, began_slow, is_shared, is_unhurried) = Default::default();
+        Self {
+            smoothed,
+            variation,
+            is_measured,
+            began_slow,
+            is_shared,
+            is_unhurried,
+            shortest: smoothed,
+        }
     }
 
     pub fn expected(outlook: Outlook) -> Self {
@@ -57,9 +71,12 @@ impl RoundTrip {
     }
 
     pub fn from_hello(field: u16) -> Self {
-        let guess =
-            Self::guess(Duration::from_millis((field & !SHARED_BIT & !Urgency::BITS).into()));
+        let guess = Self::guess(Duration::from_millis((field & MS_BITS).into()));
         Self { is_shared: field & SHARED_BIT != 0, ..guess }
+    }
+
+    pub fn set_unhurried(&mut self, is_unhurried: bool) {
+        self.is_unhurried = is_unhurried;
     }
 
     pub fn is_shared(&self) -> bool {
@@ -103,7 +120,8 @@ impl RoundTrip {
 
     /// How long to wait for the answer to `bytes` that have been sent again `round` times.
     pub fn patience(&self, round: u32, bytes: usize) -> Duration {
-        let mut first = (self.at_most() + ACK_DELAY).max(2 * COPY_AFTER);
+        let least = if self.is_unhurried { UNHURRIED } else { 2 * COPY_AFTER };
+        let mut first = (self.at_most() + ACK_DELAY).max(least);
         if self.is_slow() {
             let sharers = if self.is_shared { SHARERS } else { 1 };
             first += SLOW_BYTE * (bytes + ANSWER_BYTES) as u32 * sharers;

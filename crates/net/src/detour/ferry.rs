@@ -111,7 +111,7 @@ impl Ferry {
     }
 
     /// If so, a caller that the leader does not answer would fare no better by TCP, or through here.
-    pub(crate) fn is_congested(&self) -> bool {
+    pub fn is_congested(&self) -> bool {
         self.0.is_congested.load(Relaxed)
     }
 

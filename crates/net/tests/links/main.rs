@@ -2,10 +2,10 @@
 
 mod bad_input;
 mod budget;
+mod crowded;
 mod datagrams;
 mod detours;
 mod dialling;
-mod door;
 mod extremes;
 mod frames;
 mod liveness;

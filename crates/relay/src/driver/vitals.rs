@@ -4,7 +4,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use tallyfern_chain::{ChainAddresses, ChainClient, Cursor};
-use tallyfern_net::{Ferry, Leader, Switchboard};
+use tallyfern_net::{Ferry, Leader};
 use tallyfern_replica::{Liaison, Vitals};
 use tokio::runtime::Builder;
 use tokio::sync::watch;
@@ -12,7 +12,6 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use super::cpu::{Cpu, CpuMeter};
-use super::jams::Jams;
 use super::pages::Pages;
 
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -56,27 +55,33 @@ pub(super) struct SeenTip {
 }
 
 #[derive(Default)]
-struct ChainTimes {
+pub(super) struct ChainTimes {
     last: Duration,
     /// About the shortest of late.
     usual: Option<Duration>,
     awaited_since: Option<Instant>,
 }
 
+pub(super) fn keep_timing_chain(
+    address: ChainAddresses,
+    tips: watch::Sender<Option<SeenTip>>,
+) -> watch::Receiver<ChainTimes> {
+    let (timer, times) = watch::channel(ChainTimes::default());
+    if let Err(error) = on_own_thread(time_chain(address, timer, tips)) {
+        tracing::error!(%error, "cannot time the chain, so a slow link to it will not move the lead");
+    }
+    times
+}
+
 pub(super) async fn keep_reporting(
     replica: Liaison,
-    switchboard: Switchboard,
     ferry: Ferry,
     mut cpu: CpuMeter,
     (leading, is_outdated): (watch::Receiver<Option<Leading>>, watch::Receiver<bool>),
-    (chain_address, tips): (ChainAddresses, watch::Sender<Option<SeenTip>>),
+    chain: watch::Receiver<ChainTimes>,
     is_cut_off: watch::Sender<bool>,
 ) {
-    let (timer, chain) = watch::channel(ChainTimes::default());
-    if let Err(error) = on_own_thread(time_chain(chain_address, timer, tips)) {
-        tracing::error!(%error, "cannot time the chain, so a slow link to it will not move the lead");
-    }
-    let (mut congested_until, mut jams) = (Instant::now(), Jams::default());
+    let mut congested_until = Instant::now();
     let (mut led_at, mut pages) = (Instant::now(), Pages::default());
     let mut jammed_until = Instant::now();
     loop {
@@ -100,10 +105,9 @@ pub(super) async fn keep_reporting(
         let least_ms = if lacks_blocks { Vitals::NO_ANSWER_MS / 2 } else { 0 };
         let most_ms = pages.most_chain_ms(leading.map_or(0, |it| it.page_bytes));
         let chain_ms = chain.borrow().ms().clamp(least_ms, most_ms);
-        let has_time = !jams.is_limited()
-            && leading.is_some_and(|it| it.has_time && it.at.elapsed() < SILENT_FOR);
+        let has_time = leading.is_some_and(|it| it.has_time && it.at.elapsed() < SILENT_FOR);
         let is_outdated = *is_outdated.borrow();
-        let is_jammed = jams.is_limited() || Instant::now() < congested_until;
+        let is_jammed = Instant::now() < congested_until;
         // So that no leader comes here for the sake of its cores.
         let millicores = if is_jammed && leading.is_none() { 0 } else { millicores };
         replica.report(Vitals {
@@ -114,24 +118,6 @@ pub(super) async fn keep_reporting(
             is_outdated,
             is_jammed,
         });
-        // A follower sees no commits, but must have its limit by the time that it is elected.
-        let leader_delay = Duration::from_millis(standing.leader_delay_ms.into());
-        let unseen = if standing.leader.is_some() { leader_delay } else { Duration::MAX };
-        let network = jams.look(chain.borrow().reads(), leading.map_or(unseen, |it| it.commit));
-        // A leader that has time has no limit, so the trouble is this follower's own.
-        let rate = if leading.is_none() && standing.leader_has_time {
-            switchboard.lift_limit();
-            None
-        } else {
-            switchboard.report_network(network)
-        };
-        match (jams.set_limited(rate.is_some()), rate) {
-            (false, Some(_)) => {
-                tracing::warn!("the network is jammed, so phones are let in slowly")
-            }
-            (true, None) => tracing::info!("phones are let in freely again"),
-            _ => {}
-        }
         ferry.set_leader(
             standing.leader.map(|index| Leader { index, has_time: standing.leader_has_time }),
         );
@@ -153,12 +139,7 @@ impl ChainTimes {
         self.latest().as_millis().try_into().unwrap_or(u32::MAX)
     }
 
-    /// The usual, the last and the latest.
-    fn reads(&self) -> [Duration; 3] {
-        self.usual.map(|usual| [usual, self.last, self.latest()]).unwrap_or_default()
-    }
-
-    fn delay(&self) -> Duration {
+    pub fn delay(&self) -> Duration {
         self.usual.map_or(Duration::ZERO, |usual| self.latest().saturating_sub(usual))
     }
 }

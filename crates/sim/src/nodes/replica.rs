@@ -326,6 +326,14 @@ impl ReplicaNode {
         if env.chance(env.weather.overloads) {
             term.relay.handle(env.now_ms() - self.started_ms, relay::Input::Overloaded);
         }
+        let is_cut_off = env.chain_round_trip_ms(self.me).is_none();
+        let standing = self.machine.standing();
+        let delays = relay::Delays {
+            way_ms: standing.way_ms.into(),
+            disks_ms: standing.disks_ms.into(),
+            chain_ms: if is_cut_off { env.now_ms() - self.chain_heard_ms } else { 0 },
+        };
+        term.relay.time_servers(env.now_ms() - self.started_ms, &term.gate, delays);
         let mut turn = relay::Turn::default();
         (env.around_relays)(&mut || turn = term.relay.poll(env.now_ms() - self.started_ms));
         let turn = term.gate.pass(turn);

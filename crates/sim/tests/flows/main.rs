@@ -3,6 +3,7 @@
 mod amends;
 mod bare_reveals;
 mod batching;
+mod brakes;
 mod breaches;
 mod busy_towers;
 mod called_off;

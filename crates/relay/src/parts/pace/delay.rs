@@ -21,16 +21,18 @@ pub(super) struct Delay {
 
 impl Delay {
     /// It takes two slow turns, one after the other. One stall says nothing of what is to come.
-    pub fn on_committed(&mut self, turn_ms: u64, now_ms: u64) {
+    /// Gives what the turn took, if it is one that is timed.
+    pub fn on_committed(&mut self, turn_ms: u64, now_ms: u64) -> Option<u64> {
         let (last_ms, committed_ms) = self.last;
-        if turn_ms >= committed_ms {
+        (turn_ms >= committed_ms).then(|| {
             let took_ms = now_ms.saturating_sub(turn_ms).min(LONGEST_COMMIT_MS);
             self.last = (took_ms, now_ms);
             let delay_ms = took_ms.min(last_ms);
             if now_ms + MEMORY * delay_ms >= self.forgotten_at_ms {
                 (self.forgotten_at_ms, self.peak_ms) = (now_ms + MEMORY * delay_ms, delay_ms);
             }
-        }
+            took_ms
+        })
     }
 
     /// It does not fade between commits, or a relay that is still slow would seem quick for a moment.
@@ -53,7 +55,7 @@ mod tests {
     fn one_stall_counts_for_nothing_and_slowness_is_soon_forgotten() {
         let mut delay = Delay::default();
         delay.on_committed(0, 20);
-        [100, 200, 300].into_iter().for_each(|turn_ms| delay.on_committed(turn_ms, 9000));
+        [100, 200, 300].into_iter().for_each(|turn_ms| _ = delay.on_committed(turn_ms, 9000));
         assert_eq!(delay.blocks(9000, 2000), 0);
         delay.on_committed(9000, 10_000);
         delay.on_committed(10_000, 10_020);

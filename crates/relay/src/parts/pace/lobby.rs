@@ -5,6 +5,7 @@
 //!
 //! A phone whose towers are out waits *aside*, with no place in the line. Once greeted, it would dial them.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_wire::phone::{LONGEST_BUSY_MS, ToPhone};
@@ -44,6 +45,8 @@ struct Wait {
     due_ms: u64,
     call: Option<Call>,
     has_hung_up: bool,
+    /// It is that of a session which has broken.
+    is_kept: bool,
 }
 
 impl Wait {
@@ -71,6 +74,19 @@ impl Lobby {
         waits.map(|(&phone, wait)| (phone, wait.arrival.0))
     }
 
+    /// Until the phone has had time to dial again, unless it waits already.
+    pub fn keep_place(&mut self, phone: PhoneId, arrival: Arrival, now_ms: u64) {
+        if let Entry::Vacant(place) = self.waits.entry(phone) {
+            let due_ms = now_ms + REDIAL_MS;
+            place.insert(Wait { arrival, due_ms, call: None, has_hung_up: true, is_kept: true });
+            self.by_due.insert((due_ms, phone));
+        }
+    }
+
+    pub fn has_kept_place(&self, phone: &PhoneId) -> bool {
+        self.waits.get(phone).is_some_and(|wait| wait.is_kept)
+    }
+
     /// The phone is told at `tell_at_ms`, if it still waits. A full lobby turns its least urgent away.
     pub fn enter(
         &mut self,
@@ -84,6 +100,7 @@ impl Lobby {
             due_ms: now_ms,
             call: None,
             has_hung_up: false,
+            is_kept: false,
         });
         if wait.call.as_ref().is_some_and(|waiting| waiting.order >= call.order) {
             return turn_away(call.connection, effects);
@@ -101,7 +118,7 @@ impl Lobby {
         }
     }
 
-    /// A letter has come that may be more urgent than the phone's others.
+    /// A letter or an outcome has come that may be more urgent than the phone's other business.
     pub fn hasten(&mut self, phone: PhoneId, deadline: Height, line: &mut Line) {
         if let Some(call) = self.unseat(phone, line) {
             self.seat(phone, Call { deadline: call.deadline.min(deadline), ..call }, line);

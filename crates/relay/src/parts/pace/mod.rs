@@ -3,8 +3,12 @@
 //! What has begun never waits here, so its messages stay quick under any load. A wake waits once, for
 //! its greeting: what it then starts is charged to the rate, and so delays later wakes instead.
 
+mod brake;
+#[cfg(test)]
+mod brake_tests;
 mod delay;
 mod intake;
+mod lateness;
 mod line;
 mod lobby;
 mod rate;
@@ -15,8 +19,11 @@ use std::collections::BTreeMap;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::{ConnectionId, Height, PhoneId};
 
+use self::brake::Brake;
 use self::delay::Delay;
 use self::intake::Intake;
+pub use self::lateness::Delays;
+use self::lateness::Lateness;
 use self::line::{Arrival, FAR, Line, Place, place};
 pub(crate) use self::line::{BEGUN, IDLE, LAST};
 pub(crate) use self::lobby::Call;
@@ -26,7 +33,7 @@ use self::stranded::Stranded;
 use crate::config::Settings;
 use crate::effects::{Effects, Timer};
 use crate::timing::{
-    BUSY_COMMIT_MS, NEAR_CUTOFF_BLOCKS, SHORT_WAIT_MS, TAKEOVER_PAUSE_US, WAKE_MS,
+    BRAKED_WAKE_MS, BUSY_COMMIT_MS, NEAR_CUTOFF_BLOCKS, SHORT_WAIT_MS, TAKEOVER_PAUSE_US, WAKE_MS,
 };
 
 /// A turn ends after proposing states with this many locks, which bounds its time and its batch.
@@ -39,8 +46,8 @@ pub(crate) struct Pace {
     line: Line,
     /// Where each session that waits to start something stands in the line.
     sessions: BTreeMap<ConnectionId, Place>,
-    /// When each session's hello came, and until when its wake lasts.
-    wakes: BTreeMap<ConnectionId, (Arrival, u64)>,
+    /// Of the members' sessions.
+    wakes: BTreeMap<ConnectionId, Wake>,
     /// The last expiry that is near enough to go ahead of earlier business.
     horizon: Height,
     lobby: Lobby,
@@ -48,11 +55,22 @@ pub(crate) struct Pace {
     called: Option<Place>,
     rate: Rate,
     intake: Intake,
+    lateness: Lateness,
+    brake: Brake,
     stranded: Stranded,
     /// A new leader's pause ends.
     ready_at_us: u64,
     delay: Delay,
     turn_locks: usize,
+}
+
+struct Wake {
+    phone: PhoneId,
+    /// Its hello's.
+    arrival: Arrival,
+    until_ms: u64,
+    /// A phone keeps its place over one broken session only, or it could take all the starts.
+    may_keep_place: bool,
 }
 
 impl Pace {
@@ -69,8 +87,38 @@ impl Pace {
         self.intake.set_backlog(backlog_ms, now_ms);
     }
 
+    /// The next commit has been awaited for `awaited_ms`.
+    pub fn on_delays(&mut self, awaited_ms: u64, delays: Delays, now_ms: u64) {
+        let level = self.lateness.look(awaited_ms, delays, now_ms);
+        let was_braked = self.is_braked();
+        self.brake.look(level, self.line.first().is_some(), now_ms);
+        match (was_braked, self.is_braked()) {
+            (false, true) => {
+                tracing::info!("commits or the chain are late, so phones wait in line")
+            }
+            (true, false) => tracing::info!("phones are let in freely again"),
+            _ => {}
+        }
+    }
+
+    pub fn on_towers_answered(&mut self, now_ms: u64) {
+        self.lateness.on_towers_answered(now_ms);
+    }
+
+    pub fn expect_crowd(&mut self, now_ms: u64) {
+        self.brake.put_on(now_ms);
+    }
+
+    pub fn is_braked(&self) -> bool {
+        self.brake.on_since_ms().is_some()
+    }
+
+    fn paced_until_us(&self) -> u64 {
+        self.intake.free_at_us().max(self.brake.free_at_us())
+    }
+
     fn is_free(&self, now_ms: u64) -> bool {
-        self.rate.is_free(now_ms) && self.intake.free_at_us() <= now_ms * 1000
+        self.rate.is_free(now_ms) && self.paced_until_us() <= now_ms * 1000
     }
 
     pub fn on_ready(&mut self, now_ms: u64) {
@@ -83,7 +131,9 @@ impl Pace {
     }
 
     pub fn on_committed(&mut self, turn_ms: u64, now_ms: u64) {
-        self.delay.on_committed(turn_ms, now_ms);
+        if let Some(took_ms) = self.delay.on_committed(turn_ms, now_ms) {
+            self.lateness.on_commit(took_ms, now_ms);
+        }
     }
 
     pub fn set_height(&mut self, height: Height, margins: Margins) {
@@ -118,7 +168,10 @@ impl Pace {
 
     /// Whether its answers may come so late that a phone or a peer would take it for dead.
     pub fn is_busy(&self, now_ms: u64) -> bool {
-        self.was_strained(now_ms) || self.has_slow_commits() || self.intake.has_backlog()
+        self.was_strained(now_ms)
+            || self.has_slow_commits()
+            || self.intake.has_backlog()
+            || self.is_braked()
     }
 
     pub fn count_proposal(&mut self, locks: usize) {
@@ -143,6 +196,10 @@ impl Pace {
 
     pub fn on_letter(&mut self, payee: PhoneId, expiry: Height) {
         self.lobby.hasten(payee, self.rank(expiry), &mut self.line);
+    }
+
+    pub fn on_outcome(&mut self, payer: PhoneId) {
+        self.lobby.hasten(payer, LAST, &mut self.line);
     }
 
     /// The phones that are in line or have been told to come back, and since when each waits.
@@ -174,11 +231,31 @@ impl Pace {
     }
 
     /// Gives the time since which the phone has waited.
-    pub fn on_let_in(&mut self, connection: ConnectionId, phone: PhoneId, now_ms: u64) -> u64 {
+    pub fn on_let_in(
+        &mut self,
+        (connection, phone): (ConnectionId, PhoneId),
+        displaced: Option<ConnectionId>,
+        now_ms: u64,
+    ) -> u64 {
         self.charge(0, now_ms);
+        let may_keep_place = !self.lobby.has_kept_place(&phone);
         let arrival = self.lobby.forget(phone).unwrap_or_else(|| self.line.next_arrival(now_ms));
-        self.wakes.insert(connection, (arrival, now_ms + WAKE_MS));
+        // The session that this one displaces leaves no place behind.
+        displaced.and_then(|it| self.wakes.remove(&it));
+        let until_ms = now_ms + WAKE_MS;
+        self.wakes.insert(connection, Wake { phone, arrival, until_ms, may_keep_place });
         arrival.0
+    }
+
+    /// The session has ended, or its phone has given it up. In a jam that is no fault of the phone's,
+    /// so it does not go to the end of the line.
+    pub fn keep_place(&mut self, session: ConnectionId, now_ms: u64) {
+        if let Some((wake, since_ms)) = self.wakes.get_mut(&session).zip(self.brake.on_since_ms())
+            && std::mem::take(&mut wake.may_keep_place)
+        {
+            let arrival = self.line.next_arrival(wake.arrival.0.max(since_ms));
+            self.lobby.keep_place(wake.phone, arrival, now_ms);
+        }
     }
 
     pub fn is_waiting(&self, session: ConnectionId) -> bool {
@@ -186,6 +263,7 @@ impl Pace {
     }
 
     pub fn on_gone(&mut self, connection: ConnectionId, now_ms: u64) {
+        self.keep_place(connection, now_ms);
         self.wakes.remove(&connection);
         self.lobby.on_gone(connection, now_ms, &mut self.line);
         self.sessions.remove(&connection).inspect(|&place| self.line.leave(place));
@@ -200,8 +278,12 @@ impl Pace {
         now_ms: u64,
     ) -> bool {
         let (deadline, held) = (self.rank(deadline), self.sessions.get(&connection).copied());
-        let woke = self.wakes.get(&connection).filter(|it| now_ms < it.1).map(|it| it.0);
-        let arrival = held.map(|it| it.1).or(woke);
+        let wake = self.wakes.get(&connection);
+        let woke = wake.filter(|it| now_ms < it.until_ms).map(|it| it.arrival);
+        // In a jam, a wake's locks can come long after its greeting.
+        let is_unfinished = |it: &Arrival| self.is_braked() && now_ms < it.0 + BRAKED_WAKE_MS;
+        let called = wake.map(|it| it.arrival).filter(is_unfinished);
+        let arrival = held.map(|it| it.1).or(woke).or(called);
         let arrival = arrival.unwrap_or_else(|| self.line.next_arrival(now_ms));
         let own = place(deadline, arrival, connection);
         let has_time = match woke {
@@ -230,7 +312,7 @@ impl Pace {
         self.plan_look_aside(now_ms, effects);
         self.lobby.tend(now_ms, effects);
         self.line.first().is_some_and(|(deadline, ..)| {
-            let free_at_us = self.rate.free_at_us().max(self.intake.free_at_us());
+            let free_at_us = self.rate.free_at_us().max(self.paced_until_us());
             let at_us = if deadline == BEGUN { self.ready_at_us } else { free_at_us };
             effects.is_due(at_us.div_ceil(1000), Timer::Line)
         })
@@ -240,5 +322,6 @@ impl Pace {
         self.line.count_start();
         self.rate.charge(payments, now_ms);
         self.intake.charge(now_ms);
+        self.brake.charge(now_ms);
     }
 }

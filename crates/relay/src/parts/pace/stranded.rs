@@ -12,14 +12,9 @@ use crate::effects::{Effects, Timer};
 use crate::parts::towers::{Need, Prospect};
 use crate::timing::{HOPELESS_GAP_MS, STRANDED_BURST_MS, STRANDED_GAP_MS, STRANDED_LONGEST_MS};
 
-/// Once their towers are back, so many stand in line again at once. The line would let a crowd in within a
-/// second, on top of the usual wakes, and so jam a network that has little room.
-const RETURN_BURST: f64 = 16.0;
-/// So many more return at each look, which is 8 a second.
-const LEAST_RETURNS: f64 = 1.0;
-/// What that gains at each look that leaves some behind, which is 2 a second in each second.
-const RETURNS_GROWTH: f64 = 1.0 / 32.0;
-/// Commits that take this long are the first sign of a queue, and halve that gain at each look.
+/// More that return at once would jam a network that has little room, on top of the usual wakes.
+const UNBRAKED_RETURNS: usize = 16;
+/// Commits that take this long are the first sign of a queue, and halve the turns at each look.
 const QUEUED_COMMIT_MS: u64 = 120;
 /// An outage that outlasts this is no stall, and phones may well reach towers that the relay does not.
 const STALL_MS: u64 = 8000;
@@ -28,9 +23,6 @@ const TURNS_GROWTH: f64 = 0.5;
 
 #[derive(Default)]
 pub(super) struct Stranded {
-    /// Of the burst.
-    used_returns: f64,
-    more_returns: f64,
     looked_at_ms: u64,
     /// Each second, for those whose towers are still out.
     more_turns: f64,
@@ -40,22 +32,6 @@ pub(super) struct Stranded {
 impl Stranded {
     fn next_look_ms(&self) -> u64 {
         self.looked_at_ms + STRANDED_GAP_MS
-    }
-
-    /// Gives how many may return.
-    fn begin_look(&mut self, now_ms: u64) -> usize {
-        let looks = (now_ms - std::mem::replace(&mut self.looked_at_ms, now_ms)) / STRANDED_GAP_MS;
-        let earned = looks as f64 * (LEAST_RETURNS + self.more_returns);
-        self.used_returns = (self.used_returns - earned).max(-self.more_returns);
-        (RETURN_BURST - self.used_returns) as usize
-    }
-
-    fn end_look(&mut self, returned: usize, has_left_some: bool, commit_ms: u64) {
-        self.used_returns += returned as f64;
-        self.more_returns = match has_left_some && commit_ms < QUEUED_COMMIT_MS {
-            true => self.more_returns + RETURNS_GROWTH,
-            false => self.more_returns / 2.0,
-        };
     }
 
     fn take_turn(&mut self, prospect: Prospect, now_ms: u64) -> bool {
@@ -106,15 +82,14 @@ impl Pace {
             return;
         }
         let (mut judged, mut back) = (BTreeMap::new(), Vec::new());
-        let (most, mut ready) = (self.stranded.begin_look(now_ms), 0);
+        self.stranded.looked_at_ms = now_ms;
         let mut waited_ms = None;
         for (since_ms, connection, need) in self.lobby.aside() {
             let prospect = *judged.entry(need).or_insert_with(|| prospect_of(need));
             if since_ms + STRANDED_LONGEST_MS <= now_ms {
                 back.push((connection, None));
             } else if prospect == Prospect::AtOnce {
-                ready += 1;
-                back.extend((ready <= most).then_some((connection, Some(need))));
+                back.push((connection, Some(need)));
             } else if self.stranded.take_turn(prospect, now_ms) {
                 back.push((connection, None));
             } else {
@@ -122,7 +97,9 @@ impl Pace {
             }
         }
         self.stranded.adapt_turns(waited_ms, self.delay.peak_ms());
-        self.stranded.end_look(ready.min(most), ready > most, self.delay.peak_ms());
+        if back.len() > UNBRAKED_RETURNS {
+            self.brake.put_on(now_ms);
+        }
         for (connection, need) in back {
             self.lobby.bring_back(connection, need, &mut self.line);
         }

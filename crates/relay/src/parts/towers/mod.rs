@@ -44,6 +44,8 @@ pub(crate) struct Towers {
     grants: Grants,
     lags: Lags,
     samples: Samples,
+    /// When a quorum last answered a phone.
+    served_ms: Option<u64>,
 }
 
 enum TowerLink {
@@ -89,6 +91,7 @@ impl Towers {
             grants: Grants::load(state)?,
             lags: Lags::default(),
             samples: Samples::load(state)?,
+            served_ms: None,
         })
     }
 
@@ -207,6 +210,10 @@ impl Towers {
         hopes < needed.max(1) || directory.group_status(group).is_retired()
     }
 
+    pub fn served_ms(&self) -> Option<u64> {
+        self.served_ms
+    }
+
     pub fn is_linked(&self, tower: TowerId) -> bool {
         matches!(self.link(tower), TowerLink::Up { .. })
     }
@@ -320,6 +327,7 @@ impl Towers {
         request.sample.penalties = request.sample.penalties.min(answer.attestation.penalties);
         if has_quorum {
             self.samples.note(group, request.sample);
+            self.served_ms = Some(now_ms);
         }
         let is_over = has_quorum || !request.awaited.contains(&true);
         let (is_open_claim, is_late) = (!is_over && request.reveal.is_some(), request.is_late);

@@ -15,6 +15,9 @@ use crate::parts::pace::{BEGUN, Call, IDLE, LAST};
 use crate::parts::sessions::Session;
 use crate::parts::towers::{Need, Prospect};
 
+/// For a hello that only waits. A payer with more is taken to have an outcome among them.
+const MOST_READ_PAYMENTS: usize = 16;
+
 impl AdmitHelloHandler<'_> {
     /// The next session to look over in this turn.
     pub fn next_session(&mut self) -> Option<ConnectionId> {
@@ -61,13 +64,25 @@ impl AdmitHelloHandler<'_> {
         {
             return self.let_in(connection, phone, &hello);
         }
+        if let Some(session) = self.sessions.connection_of(&phone) {
+            self.pace.keep_place(session, now_ms);
+        }
+        // Promise 1 gives a payer its outcome in 30 s too.
+        let has_news = deadline == IDLE && self.has_outcomes(phone);
+        let deadline = if has_news { LAST } else { deadline };
         let order = (generation.map(|it| it.number), attempt);
         let call = Call { connection, hello, order, deadline, need };
         self.pace.enter_lobby(phone, call, self.context.now_ms, self.effects);
     }
 
+    fn has_outcomes(&self, payer: PhoneId) -> bool {
+        self.payments.count_of(&payer) > MOST_READ_PAYMENTS
+            || self.payments.of(payer).any(|it| it.untold_outcome().is_some())
+    }
+
     fn let_in(&mut self, connection: ConnectionId, phone: PhoneId, hello: &[u8]) {
-        let woke_ms = self.pace.on_let_in(connection, phone, self.context.now_ms);
+        let displaced = self.sessions.connection_of(&phone);
+        let woke_ms = self.pace.on_let_in((connection, phone), displaced, self.context.now_ms);
         self.on_hello(connection, phone, hello, woke_ms);
     }
 

@@ -228,8 +228,9 @@ impl DecidePaymentHandler<'_> {
         }
         self.payments.addresses_mut().forget(hash);
         self.closes.resolve_again(channel, self.channels);
-        if let Some(session) = self.sessions.touch_phone(&payer) {
-            session.tell_outcome(outcome);
+        match self.sessions.touch_phone(&payer) {
+            Some(session) => session.tell_outcome(outcome),
+            None => self.effects.note_absent_payer(payer),
         }
     }
 
