@@ -19,6 +19,9 @@ pub(super) const ELECTION_TICKS: usize = 12;
 const TURN_TICKS: usize = 2;
 pub(super) const MAX_WRITE_TICKS: u64 = 100;
 pub(super) const MAX_PATIENCE: u64 = 8;
+/// Once the chain has been late for this long, a crowd is waiting, and its return can silence a link
+/// for seconds. The election's clock then counts one tick in so many.
+const LASTING_JAM: (u64, u64) = (120, 5);
 
 pub(super) fn timeout_ticks(index: usize) -> usize {
     ELECTION_TICKS + 1 + TURN_TICKS * index
@@ -75,7 +78,8 @@ impl Machine {
     }
 
     pub(super) fn own_stretch(&self) -> u64 {
-        self.peers.iter().map(|it| it.distance.stretch(self.ticks)).fold(1, u64::max)
+        let least = if self.jammed_ticks() >= LASTING_JAM.0 { LASTING_JAM.1 } else { 1 };
+        self.peers.iter().map(|it| it.distance.stretch(self.ticks)).fold(least, u64::max)
     }
 
     /// A leader hears fewer messages than it sends, so its followers learn of congestion first. It need

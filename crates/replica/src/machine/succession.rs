@@ -41,6 +41,7 @@ const FORGIVEN_AFTER_TICKS: u64 = 2 * 60 * 60 * 20;
 #[derive(Default)]
 pub(super) struct Succession {
     vitals: Vitals,
+    jammed_since_tick: Option<u64>,
     /// `None` for an owner that has never given one, which is not watched.
     pulse_tick: Option<u64>,
     has_resigned_for_owner: bool,
@@ -112,7 +113,13 @@ impl Machine {
 
     /// They hold until the next report. With none, only a slow or damaged disk moves the lead.
     pub fn report(&mut self, vitals: Vitals) {
+        let Succession { jammed_since_tick, .. } = &mut self.succession;
+        *jammed_since_tick = vitals.is_jammed.then(|| jammed_since_tick.unwrap_or(self.ticks));
         self.succession.vitals = vitals;
+    }
+
+    pub(super) fn jammed_ticks(&self) -> u64 {
+        self.succession.jammed_since_tick.map_or(0, |since| self.ticks - since)
     }
 
     /// Counted in ticks, so a stall of the whole process is none of the owner's.

@@ -8,20 +8,31 @@ const LASTING_TICKS: u64 = 40;
 /// A write that takes this long has stalled.
 const STALL_TICKS: u64 = 10;
 
-/// When each ended, and its length. Those within one tick are left out.
+/// A quick disk's write spans a tick now and then, but fewer than this many of the last 32.
+const SPANS_BY_CHANCE: u32 = 10;
+
 #[derive(Default)]
-pub(super) struct Syncs(VecDeque<(u64, u64)>);
+pub(super) struct Syncs {
+    /// When each ended, and its length. Those within one tick are left out.
+    long: VecDeque<(u64, u64)>,
+    /// A bit for each of the last, which is set if that is among them.
+    spans: u32,
+}
 
 impl Syncs {
     pub fn note(&mut self, ticks: u64, now: u64) {
-        self.0.extend((ticks > 0).then_some((now, ticks)));
-        while self.0.pop_front_if(|(ended, _)| now - *ended > REMEMBERED_TICKS).is_some() {}
+        self.spans = self.spans << 1 | u32::from(ticks > 0);
+        self.long.extend((ticks > 0).then_some((now, ticks)));
+        while self.long.pop_front_if(|(ended, _)| now - *ended > REMEMBERED_TICKS).is_some() {}
     }
 
     /// With the write that has been `under_way` for so many ticks. It may be hung.
     pub fn at_worst(&self, under_way: u64) -> u64 {
         let (sum, squares) = self.sums(under_way);
-        (squares / sum.max(1)).max(under_way)
+        match (squares / sum.max(1)).max(under_way) {
+            1 if self.spans.count_ones() < SPANS_BY_CHANCE => 0,
+            ticks => ticks,
+        }
     }
 
     /// One stall says nothing of what is to come.
@@ -39,7 +50,7 @@ impl Syncs {
         let is_recent_stall = |&&(ended, ticks): &&(u64, u64)| {
             ticks >= STALL_TICKS && now - ended <= REMEMBERED_TICKS
         };
-        let earlier: u64 = self.0.iter().filter(is_recent_stall).map(|&(_, ticks)| ticks).sum();
+        let earlier: u64 = self.long.iter().filter(is_recent_stall).map(|&(_, ticks)| ticks).sum();
         (under_way >= STALL_TICKS).then_some(earlier + under_way)
     }
 
@@ -49,6 +60,6 @@ impl Syncs {
     }
 
     fn lengths(&self, under_way: u64) -> impl Iterator<Item = u64> {
-        self.0.iter().map(|&(_, ticks)| ticks).chain([under_way])
+        self.long.iter().map(|&(_, ticks)| ticks).chain([under_way])
     }
 }

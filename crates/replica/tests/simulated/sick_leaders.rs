@@ -254,6 +254,20 @@ fn in_a_jam_a_leader_bears_a_busy_machine_a_long_way_or_a_slow_chain_for_a_minut
 }
 
 #[test]
+fn in_a_lasting_jam_two_seconds_of_silence_cost_no_lead() {
+    for (jammed_ms, keeps_lead) in [(1000, false), (7000, true)] {
+        let (mut cluster, leader, term) = lightly_loaded(0);
+        report(&mut cluster, leader, [Vitals { is_jammed: true, ..SOUND }; 3]);
+        cluster.run_for(jammed_ms);
+        cluster.isolate(leader);
+        cluster.run_for(2000);
+        let has_lead = cluster.believes_it_leads(leader) && cluster.newest_term() == term;
+        assert_eq!(has_lead, keeps_lead);
+        assert!(cluster.reaches(5000, |it| it.newest_term() > term));
+    }
+}
+
+#[test]
 fn a_slow_disk_hands_over_only_to_an_heir_that_has_the_chain() {
     for step in [1, 2] {
         let (mut cluster, leader, term) = lightly_loaded(0);

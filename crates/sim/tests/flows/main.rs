@@ -36,6 +36,7 @@ mod operators;
 mod orders;
 mod outages;
 mod overloads;
+mod owed_records;
 mod passes;
 mod payments;
 mod races;

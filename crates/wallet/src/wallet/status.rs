@@ -63,7 +63,11 @@ impl Wallet {
             self.parts.towers.has_tower_links() || self.parts.diary_calls.courier.has_links();
         let is_shared = self.parts.speed().is_link_unmeasured()
             || (self.parts.link.seemed_narrow() && calls_towers);
-        let is_sparing = self.parts.link.effort().is_sparing(self.parts.context.now_ms());
+        // The first hello of each dial still leaves at once, so no try of R19 comes later.
+        let spares_towers =
+            self.parts.towers.routing.may_spare() && !self.parts.channels.is_closing();
+        let is_sparing =
+            spares_towers || self.parts.link.effort().is_sparing(self.parts.context.now_ms());
         let (urgency, experience) =
             (self.parts.link.effort().urgency(), self.parts.link_history.experience());
         // R19: the first direct tries of an owed record take both ways at once.

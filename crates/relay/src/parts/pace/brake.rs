@@ -21,9 +21,9 @@ const FLOOR: f64 = 0.35;
 const EASING: f64 = 0.3;
 /// The share that it gains in a second, at first and at most. Most of a wake's packets come a second
 /// after its start, so quick growth overshoots.
-const GROWTH: (f64, f64) = (0.1, 0.5);
+const GROWTH: (f64, f64) = (0.1, 0.25);
 /// After so many seconds with no queue the limit is far off, and each further one adds this to the growth.
-const HASTE: (f64, f64) = (4.0, 0.05);
+const HASTE: (f64, f64) = (4.0, 0.03);
 const BURST_US: u64 = 50_000;
 /// What a wake starts is never held up, and must not put later wakes off for longer than this.
 const MOST_OWED_MS: u64 = 300;
@@ -66,7 +66,7 @@ impl Brake {
         }
         let Some(limit) = &mut self.limit else { return };
         let holds_back = has_line && limit.free_at_us > last_ms * 1000;
-        limit.adapt(level, holds_back, passed_ms as f64 / 1000.0, now_ms);
+        limit.adapt(level, (holds_back, self.recent), passed_ms as f64 / 1000.0, now_ms);
         self.limit.take_if(|it| it.ends_at_ms <= now_ms);
     }
 
@@ -75,6 +75,11 @@ impl Brake {
         let rate = self.recent.max(LEAST_GUESS);
         let new = Limit { began_ms: now_ms, before: rate, rate, ..Limit::default() };
         self.limit.get_or_insert(new).ends_at_ms = now_ms + LIFTED_AFTER_MS;
+    }
+
+    /// The starts a second that it allows while the line is not stopped.
+    pub fn rate(&self) -> Option<u32> {
+        self.limit.as_ref().map(|it| it.rate as u32)
     }
 
     pub fn on_since_ms(&self) -> Option<u64> {
@@ -104,7 +109,13 @@ impl Limit {
         self.before * FLOOR
     }
 
-    fn adapt(&mut self, level: Level, holds_back: bool, passed_s: f64, now_ms: u64) {
+    fn adapt(
+        &mut self,
+        level: Level,
+        (holds_back, recent): (bool, f64),
+        passed_s: f64,
+        now_ms: u64,
+    ) {
         let was_stopped = std::mem::replace(&mut self.is_stopped, level == Level::Late);
         self.prompt_s = match level {
             Level::Prompt => self.prompt_s + passed_s,
@@ -113,7 +124,9 @@ impl Limit {
         };
         match level {
             Level::Late if !was_stopped && self.may_cut_at_ms <= now_ms => {
-                (self.rate, self.may_cut_at_ms) = (self.rate * CUT, now_ms + CUT_EVERY_MS);
+                // A rate that has grown may be far above what has been started yet.
+                self.rate = self.rate.min(recent.max(self.before)) * CUT;
+                self.may_cut_at_ms = now_ms + CUT_EVERY_MS;
             }
             Level::Queueing => self.rate *= 1.0 - EASING * passed_s,
             Level::Prompt | Level::Borne if holds_back => {

@@ -133,7 +133,7 @@ fn lateness_that_is_none_of_the_callers_making_holds_nobody_for_long() {
         let at_first = std::mem::take(&mut bench.longest_line) / CALLERS;
         bench.run(600, weather);
         let waits_s = (at_first, bench.longest_wait_s());
-        assert!(waits_s.0 < 15 && waits_s.1 < 3, "{waits_s:?} in weather {number}");
+        assert!(waits_s.0 < 15 && waits_s.1 < 6, "{waits_s:?} in weather {number}");
     }
 }
 
@@ -170,5 +170,5 @@ fn the_first_sign_of_a_queue_lowers_the_rate() {
     let mut bench = Bench::warm();
     bench.run(12, Weather { commit_ms: NEVER, ..FAIR });
     let free = bench.run(5, FAIR);
-    assert!(bench.run(1, Weather { commit_ms: (100, 10), ..FAIR }) < free);
+    assert!(bench.run(2, Weather { commit_ms: (100, 10), ..FAIR }) < free * 3 / 4);
 }

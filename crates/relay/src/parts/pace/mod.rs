@@ -92,6 +92,10 @@ impl Pace {
         let level = self.lateness.look(awaited_ms, delays, now_ms);
         let was_braked = self.is_braked();
         self.brake.look(level, self.line.first().is_some(), now_ms);
+        if let Some(rate) = self.brake.rate() {
+            let commit_ms = self.delay_ms();
+            tracing::trace!(?level, rate, commit_ms, awaited_ms, ?delays, "the brake is on");
+        }
         match (was_braked, self.is_braked()) {
             (false, true) => {
                 tracing::info!("commits or the chain are late, so phones wait in line")

@@ -3,7 +3,7 @@
 use tallyfern_wire::GroupId;
 
 use crate::invariants::{Broken, holds};
-use crate::timing::{CLAIM_PAUSE_MS, ROUTE_BACKOFF};
+use crate::timing::{CLAIM_PAUSE_MS, NEAR_DEADLINE_MS, ROUTE_BACKOFF};
 
 /// When every route has failed this often, the phone pauses between tries.
 const QUICK_FAILURES: u32 = 8;
@@ -68,6 +68,7 @@ pub(crate) struct Routing {
     /// Set once the quick tries are used up.
     failed_ms: Option<u64>,
     owed_since_ms: Option<u64>,
+    is_near_deadline: bool,
 }
 
 impl Routing {
@@ -82,6 +83,16 @@ impl Routing {
     /// Whether the first two groups have failed since the last quorum, both ways.
     pub fn is_lost(&self) -> bool {
         self.failures >= ROUTES_PER_PAIR
+    }
+
+    /// Whether its dials should send as little as they can. What has kept one phone from two groups
+    /// both ways mostly keeps thousands, whose eager dials would keep a swamped network so.
+    pub fn may_spare(&self) -> bool {
+        self.is_lost() && !self.is_near_deadline
+    }
+
+    pub fn set_time_left(&mut self, claims_time_left_ms: Option<u64>) {
+        self.is_near_deadline = claims_time_left_ms.is_some_and(|ms| ms < NEAR_DEADLINE_MS);
     }
 
     pub fn not_before_ms(&self, claims_time_left_ms: Option<u64>) -> u64 {

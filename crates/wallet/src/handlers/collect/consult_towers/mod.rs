@@ -39,6 +39,7 @@ impl ConsultTowersHandler<'_> {
         self.repeat_through_relay();
     }
 
+    /// A direct try can take 20 s to fail, so owed records keep taking the relay beside it.
     fn repeat_through_relay(&mut self) {
         let is_named =
             self.conversation().trading_session().is_some_and(|session| session.is_named());
@@ -109,7 +110,9 @@ impl ConsultTowersHandler<'_> {
         let is_urgent =
             is_upload || self.payments().offer_awaits_height() || self.towers.is_recount_due();
         let time_left_ms = errand.claim.map(|_| self.time_left_for_tries_ms());
+        let claims_left_ms = errand.claim.map(|_| self.claims().time_left_ms());
         let (is_wanted, towers) = (self.heights().wants_height(), &mut *self.towers);
+        towers.routing.set_time_left(claims_left_ms);
         towers.routing.set_owing(is_upload, now_ms);
         if towers.requests.awaits(errand) {
             return;

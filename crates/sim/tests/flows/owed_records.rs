@@ -1,0 +1,65 @@
+//! A phone whose records reach no tower keeps trying by the ways that cost a swamped network least.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tallyfern_sim::{Action, Party, Shape, World};
+use tallyfern_wallet::Expiry;
+use tallyfern_wire::deadlines::Margins;
+use tallyfern_wire::phone::ToRelay;
+
+use crate::{AMOUNT, hold, shown};
+
+const DAY: Expiry = Expiry::After(43_200);
+const RELAY: Party = Party::Replica(0, 0);
+
+/// Phone 1 hears no tower itself, and its relay loses its uploads for as long as the cell says so.
+fn cut_off(margins: Margins, penalty_window: u32) -> (World, Rc<Cell<bool>>) {
+    let shape = Shape { relays: 1, phones: 2, phone_rtt_ms: 800, ..Shape::default() };
+    let mut world = World::new(Shape { margins, penalty_window, ..shape });
+    hold(&mut world, 0, 1, DAY);
+    let servers = world.env.shape.servers().into_iter();
+    let towers = Vec::from_iter(servers.filter(|it| matches!(it, Party::Tower(_))));
+    towers.into_iter().for_each(|tower| world.delay(tower, Party::Phone(1), 600_000));
+    let loses = Rc::new(Cell::new(true));
+    let seen = loses.clone();
+    world.rewrite((Party::Phone(1), RELAY), move |all| {
+        all.retain(|it| !(seen.get() && matches!(it, ToRelay::Upload(_))));
+    });
+    (world, loses)
+}
+
+#[test]
+fn an_owed_record_takes_the_relay_again_while_a_direct_try_drags_on() {
+    let (mut world, loses) = cut_off(Margins::LONG, 1800);
+    loses.set(false);
+    world.wake(1);
+    world.run_for(15_000);
+    loses.set(true);
+    let dialled = Rc::new(Cell::new(false));
+    let seen = dialled.clone();
+    world.tap(move |frame, _| {
+        seen.set(
+            seen.get() || matches!((frame.from, frame.to), (Party::Phone(1), Party::Tower(_))),
+        );
+        Action::Pass
+    });
+    world.pay(1, 0, AMOUNT, DAY).unwrap();
+    assert!(world.run_until(30_000, |_| dialled.get()));
+    world.run_for(1000);
+    loses.set(false);
+    assert!(world.run_until(2500, |it| shown!(it, 1, Saved) == 1));
+}
+
+#[test]
+fn dials_are_sparing_once_two_groups_have_failed_both_ways_unless_a_deadline_is_near() {
+    let usual = Shape::default();
+    let near = (usual.margins, usual.penalty_window, false);
+    for (margins, penalty_window, spares) in [(Margins::LONG, 1800, true), near] {
+        let (mut world, _) = cut_off(margins, penalty_window);
+        world.wake(1);
+        assert!(world.run_until(10_000, |it| shown!(it, 1, Pending) == 1));
+        assert!(!world.run_until(5000, |it| it.wallet(1).outlook().is_sparing));
+        assert_eq!(world.run_until(15_000, |it| it.wallet(1).outlook().is_sparing), spares);
+    }
+}
