@@ -145,6 +145,17 @@ impl Wallet {
             .filter(move |it| !has_found_money && self.parts.recovery.unasked.contains_key(it))
     }
 
+    /// One that had the lost phone's channel, and without whose backup the wallet cannot tell what it
+    /// has paid. One that has ended, or has let the exit be taken, may be gone for good.
+    fn relay_whose_backup_is_missed(&self) -> Option<RelayId> {
+        self.parts.recovery.unasked_relays().find(|&relay| {
+            let homes = || self.parts.channels.homes().filter(|it| it.ticket.relay == relay);
+            (homes().any(Home::is_restored) && !homes().any(Home::has_exited))
+                && !self.parts.directory.status(relay).has_ended()
+                && self.doubts_of_history().has(Doubt::SilentRelay(relay))
+        })
+    }
+
     /// Those that are retired or abandoned, and have not answered since the restore. Nothing waits
     /// for them, as they may be gone for good. But one that is only down may have the channel.
     pub fn unanswered_ended_relays(&self) -> impl Iterator<Item = RelayId> {
@@ -182,14 +193,22 @@ impl Wallet {
 
     pub fn obstacle(&self) -> Option<Obstacle> {
         let close = self.parts.closes().is_any_waiting().then_some(Obstacle::Close);
-        close.or(self.session_obstacle()).or(self.lasting_obstacle())
+        (self.full_diary().or(close)).or(self.session_obstacle()).or(self.lasting_obstacle())
+    }
+
+    fn full_diary(&self) -> Option<Obstacle> {
+        let has_channel = self.parts.channels.home.is_some() || self.parts.funds.stays;
+        let is_held_up = has_channel || !self.parts.diary.writer.is_written();
+        (is_held_up && self.parts.backups().is_diary_full()).then_some(Obstacle::DiaryFull)
     }
 
     /// What leaves a sync unfinished, though it has done all that it can.
     pub fn lasting_obstacle(&self) -> Option<Obstacle> {
         let shut_in = Some(self.parts.unopened.shut_in()).filter(|&count| count > 0);
         let silent = self.silent_relay().or_else(|| self.hoped_for_relays().next());
+        let silent = silent.or_else(|| self.relay_whose_backup_is_missed());
         (silent.map(Obstacle::Unanswered).or(shut_in.map(Obstacle::Locked)))
+            .or(self.full_diary())
             .or(self.parts.backups().withdrawal_awaits_page().then_some(Obstacle::Withdrawal))
             .or(self.parts.backups().owes_history().then_some(Obstacle::History))
             .filter(|_| self.parts.ownership.read_only().is_none())
@@ -272,9 +291,12 @@ impl Wallet {
             self.parts.funds.plain_money(|_| true) + self.parts.channels.spliced_in()
         };
         // Pending money and a withdrawal are shown apart, wherever they lie.
-        let mut apart = (self.parts.money().held_back() + withdrawing)
-            .saturating_sub(channel + self.parts.money().coming());
         let has_channel = self.parts.channels.home.is_some();
+        let is_beside_channel = has_channel && self.parts.funds.is_paying_out();
+        let from_coins = if is_beside_channel { withdrawing.min(on_chain) } else { 0 };
+        on_chain -= from_coins;
+        let mut apart = (self.parts.money().held_back() + withdrawing - from_coins)
+            .saturating_sub(channel + self.parts.money().coming());
         let mut pots = [&mut on_chain, &mut closing];
         pots.rotate_left(has_channel.into());
         for pot in pots {
