@@ -8,7 +8,7 @@
 
 - An acknowledged portion is followed by one four times as large, up to what the link carries in 4 s.
 - With no acknowledgement, as while towers refuse the diary's pages, a link that has proved wide gets a quarter of its width, provided that the phone has spoken since the last portion. Any other gets 16 each 2 s, or each 4 s beside letters.
-- A greeting has at most 2,048 verdicts whose locks are gone. The rest join the portions.
+- A greeting has at most 1,024 verdicts whose locks are gone. The rest join the portions.
 
 **Not built:** an event from the transport when its queue drains. Every driver and the simulator would need it, and acknowledgements already say more.
 

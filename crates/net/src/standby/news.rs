@@ -53,12 +53,13 @@ impl News {
         summoned.extend(tokens.into_iter().filter_map(|token| phones.remove(&token)));
     }
 
-    /// `is_news` says no to a token that has found this server.
+    /// `is_news` says no to a token that has found this server. If the network `is_jammed`, the busy
+    /// are told as slowly as the idle, as their dials would cost a new leader its followers.
     pub fn announce<F: Fn(&Id) -> bool>(
         &self,
         socket: DatagramSocket,
         Line { tokens, busy, receipted }: Line,
-        is_news: F,
+        (is_jammed, is_news): (bool, F),
     ) -> impl Future<Output = ()> + use<F> {
         self.untold().phones.extend(tokens.iter().map(|&it| (token_in(it.0), it)));
         let is_crowd = tokens.len() - busy >= CROWD;
@@ -70,7 +71,7 @@ impl News {
             while line.len() > 0 || lots.len() <= least_steps.max(last_step + COPIES_AFTER_STEPS[2])
             {
                 steps.tick().await;
-                let is_busy = called - line.len() < busy;
+                let is_busy = !is_jammed && called - line.len() < busy;
                 let due = line.by_ref().take(if is_busy { BUSY_A_STEP } else { IDLE_A_STEP });
                 news.summon(due.map(|&(id, _)| token_in(id)));
                 let lot = std::mem::take(&mut news.untold().summoned);

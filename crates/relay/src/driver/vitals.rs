@@ -90,7 +90,9 @@ pub(super) async fn keep_reporting(
             congested_until = Instant::now() + CONGESTED_FOR;
         }
         let now = Instant::now();
-        if now < congested_until && leading.borrow().is_some_and(|it| it.commit >= STARVED_COMMIT) {
+        let is_stuck = led_at.elapsed() >= FAILOVER
+            || leading.borrow().is_some_and(|it| it.commit >= STARVED_COMMIT);
+        if now < congested_until && is_stuck {
             jammed_until = now + CONGESTED_FOR;
         }
         ferry.set_jammed(now < jammed_until);

@@ -21,7 +21,7 @@ pub(super) const MAX_WRITE_TICKS: u64 = 100;
 pub(super) const MAX_PATIENCE: u64 = 8;
 /// Once the chain has been late for this long, a crowd is waiting, and its return can silence a link
 /// for seconds. The election's clock then counts one tick in so many.
-const LASTING_JAM: (u64, u64) = (120, 5);
+const LASTING_JAM: (u64, u64) = (120, 8);
 
 pub(super) fn timeout_ticks(index: usize) -> usize {
     ELECTION_TICKS + 1 + TURN_TICKS * index

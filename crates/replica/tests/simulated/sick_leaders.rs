@@ -263,7 +263,7 @@ fn in_a_lasting_jam_two_seconds_of_silence_cost_no_lead() {
         cluster.run_for(2000);
         let has_lead = cluster.believes_it_leads(leader) && cluster.newest_term() == term;
         assert_eq!(has_lead, keeps_lead);
-        assert!(cluster.reaches(5000, |it| it.newest_term() > term));
+        assert!(cluster.reaches(8000, |it| it.newest_term() > term));
     }
 }
 

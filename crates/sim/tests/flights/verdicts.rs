@@ -58,7 +58,7 @@ fn a_payee_that_always_has_letters_hears_all_its_old_verdicts() {
 
 #[test]
 fn a_greeting_has_a_bounded_number_of_verdicts_and_the_rest_follow() {
-    const BATCHES: usize = 7;
+    const BATCHES: usize = 4;
     let mut world = missing_verdicts(BATCHES, true);
     let down = Heard::between(&mut world, DOWN);
     world.wake(PAYEE);

@@ -14,7 +14,7 @@ const DAY: Expiry = Expiry::After(43_200);
 const RELAY: Party = Party::Replica(0, 0);
 
 /// Phone 1 hears no tower itself, and its relay loses its uploads for as long as the cell says so.
-fn cut_off(margins: Margins, penalty_window: u32) -> (World, Rc<Cell<bool>>) {
+fn cut_off(margins: Margins, penalty_window: u16) -> (World, Rc<Cell<bool>>) {
     let shape = Shape { relays: 1, phones: 2, phone_rtt_ms: 800, ..Shape::default() };
     let mut world = World::new(Shape { margins, penalty_window, ..shape });
     hold(&mut world, 0, 1, DAY);
@@ -60,6 +60,6 @@ fn dials_are_sparing_once_two_groups_have_failed_both_ways_unless_a_deadline_is_
         world.wake(1);
         assert!(world.run_until(10_000, |it| shown!(it, 1, Pending) == 1));
         assert!(!world.run_until(5000, |it| it.wallet(1).outlook().is_sparing));
-        assert_eq!(world.run_until(15_000, |it| it.wallet(1).outlook().is_sparing), spares);
+        assert_eq!(world.run_until(25_000, |it| it.wallet(1).outlook().is_sparing), spares);
     }
 }

@@ -23,9 +23,9 @@ const NARROW_PORTION: usize = 100;
 const BRIEF_PORTION: usize = 256;
 /// Their frames then stay small, so that the phone can time them.
 const BRIEFS_IN_A_MESSAGE: usize = 32;
-/// Of those whose locks are gone. With their preimages they fill an eighth of a phone's queue at most,
+/// Of those whose locks are gone. With their preimages they fill a sixteenth of a phone's queue at most,
 /// and any more follow as the link drains.
-const GREETING_VERDICTS: usize = 2048;
+const GREETING_VERDICTS: usize = 1024;
 
 /// The payments whose outcomes a session has yet to tell, refunds first. Their holds stand.
 #[derive(Default)]
