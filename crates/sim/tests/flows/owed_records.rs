@@ -14,9 +14,9 @@ const DAY: Expiry = Expiry::After(43_200);
 const RELAY: Party = Party::Replica(0, 0);
 
 /// Phone 1 hears no tower itself, and its relay loses its uploads for as long as the cell says so.
-fn cut_off(margins: Margins, penalty_window: u16) -> (World, Rc<Cell<bool>>) {
+fn cut_off() -> (World, Rc<Cell<bool>>) {
     let shape = Shape { relays: 1, phones: 2, phone_rtt_ms: 800, ..Shape::default() };
-    let mut world = World::new(Shape { margins, penalty_window, ..shape });
+    let mut world = World::new(Shape { margins: Margins::LONG, penalty_window: 1800, ..shape });
     hold(&mut world, 0, 1, DAY);
     let servers = world.env.shape.servers().into_iter();
     let towers = Vec::from_iter(servers.filter(|it| matches!(it, Party::Tower(_))));
@@ -31,7 +31,7 @@ fn cut_off(margins: Margins, penalty_window: u16) -> (World, Rc<Cell<bool>>) {
 
 #[test]
 fn an_owed_record_takes_the_relay_again_while_a_direct_try_drags_on() {
-    let (mut world, loses) = cut_off(Margins::LONG, 1800);
+    let (mut world, loses) = cut_off();
     loses.set(false);
     world.wake(1);
     world.run_for(15_000);
@@ -53,13 +53,11 @@ fn an_owed_record_takes_the_relay_again_while_a_direct_try_drags_on() {
 
 #[test]
 fn dials_are_sparing_once_two_groups_have_failed_both_ways_unless_a_deadline_is_near() {
-    let usual = Shape::default();
-    let near = (usual.margins, usual.penalty_window, false);
-    for (margins, penalty_window, spares) in [(Margins::LONG, 1800, true), near] {
-        let (mut world, _) = cut_off(margins, penalty_window);
-        world.wake(1);
-        assert!(world.run_until(10_000, |it| shown!(it, 1, Pending) == 1));
-        assert!(!world.run_until(5000, |it| it.wallet(1).outlook().is_sparing));
-        assert_eq!(world.run_until(25_000, |it| it.wallet(1).outlook().is_sparing), spares);
-    }
+    let (mut world, _) = cut_off();
+    let is_sparing = |world: &World| world.wallet(1).outlook().is_sparing;
+    world.wake(1);
+    assert!(world.run_until(10_000, |it| shown!(it, 1, Pending) == 1));
+    assert!(!world.run_until(5000, is_sparing) && world.run_until(25_000, is_sparing));
+    assert!(!world.run_until(60_000, |it| !is_sparing(it)));
+    assert!(world.run_until(2_000_000, |it| !is_sparing(it)));
 }

@@ -106,11 +106,15 @@ impl Commits {
 
     fn judge(&self, awaited_ms: u64) -> Level {
         let took_ms = self.took_ms[0].min(self.took_ms[1]);
-        match took_ms.max(awaited_ms.saturating_sub(RESEND_MS)).saturating_sub(self.usual_ms()) {
-            ..QUEUED_MS => Level::Prompt,
-            ms @ ..STALLED_COMMIT_MS if self.jitter.explains(ms) => Level::Borne,
-            ..LATE_COMMIT_MS => Level::Queueing,
-            _ => Level::Late,
+        let ms = took_ms.max(awaited_ms.saturating_sub(RESEND_MS)).saturating_sub(self.usual_ms());
+        if ms < QUEUED_MS {
+            Level::Prompt
+        } else if ms < STALLED_COMMIT_MS && self.jitter.explains(ms) {
+            Level::Borne
+        } else if ms < LATE_COMMIT_MS {
+            Level::Queueing
+        } else {
+            Level::Late
         }
     }
 }
