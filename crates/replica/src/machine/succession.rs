@@ -26,7 +26,7 @@ const ORDER_SPREAD_TICKS: u64 = 1200;
 /// site can leave one machine with far more than its share.
 const HOMING_TICKS: (u64, u64) = (200, 400);
 /// In a jam every machine seems busy or far, and a move would add all its phones' dials. A leader
-/// then bears those two for this long, or up to twice that.
+/// then bears those, and a slow chain, for this long, or up to twice that.
 const JAM_TICKS: u64 = 1200;
 /// While a replica is missing, the machines that are left have its work too, and all are busy. A
 /// leader then bears a lack of CPU or a slow chain this many times as long.
@@ -41,6 +41,7 @@ const FORGIVEN_AFTER_TICKS: u64 = 2 * 60 * 60 * 20;
 #[derive(Default)]
 pub(super) struct Succession {
     vitals: Vitals,
+    jammed_since_tick: Option<u64>,
     /// `None` for an owner that has never given one, which is not watched.
     pulse_tick: Option<u64>,
     has_resigned_for_owner: bool,
@@ -112,7 +113,13 @@ impl Machine {
 
     /// They hold until the next report. With none, only a slow or damaged disk moves the lead.
     pub fn report(&mut self, vitals: Vitals) {
+        let Succession { jammed_since_tick, .. } = &mut self.succession;
+        *jammed_since_tick = vitals.is_jammed.then(|| jammed_since_tick.unwrap_or(self.ticks));
         self.succession.vitals = vitals;
+    }
+
+    pub(super) fn jammed_ticks(&self) -> u64 {
+        self.succession.jammed_since_tick.map_or(0, |since| self.ticks - since)
     }
 
     /// Counted in ticks, so a stall of the whole process is none of the owner's.
@@ -195,9 +202,13 @@ impl Machine {
         let Some((cause, heir)) = best else { return };
         let is_due = match cause {
             Cause::Order => *order_ticks >= order_patience + self.run % order_spread,
-            Cause::BusyMachine | Cause::Distance if self.fitness.vitals.is_jammed => {
+            Cause::BusyMachine | Cause::Distance | Cause::SlowChain
+                if self.fitness.vitals.is_jammed =>
+            {
                 *trouble_ticks >= JAM_TICKS + self.run % JAM_TICKS
             }
+            // One lucky answer makes an heir seem better for two seconds.
+            Cause::NoChain if !is_whole => *trouble_ticks >= 4 * PATIENCE_TICKS,
             Cause::BusyMachine => *trouble_ticks * u64::from(haste) >= own_turn_ticks,
             Cause::SlowChain if !is_whole => *trouble_ticks >= own_turn_ticks,
             Cause::OldDirectory | Cause::Damage => true,
