@@ -43,6 +43,8 @@ pub(crate) const BUSY_COMMIT_MS: u64 = 400;
 pub(crate) const IDLE_BEHIND_MS: u64 = 4000;
 /// For this long after its greeting, what a phone starts belongs to its wake, and waits no second time.
 pub(crate) const WAKE_MS: u64 = 5000;
+/// While the brake is on, it keeps the wake's place for this long after the phone first called.
+pub(crate) const BRAKED_WAKE_MS: u64 = 30_000;
 /// A claim that has waited this long is next, or a stream of nearer deadlines would keep it waiting
 /// for ever (promise 3).
 pub(crate) const LINE_OVERDUE_MS: u64 = 8000;
@@ -74,6 +76,8 @@ pub(crate) const OVERLOAD_PAUSE_US: u64 = 20_000;
 /// A new leader's links to towers and relays are up by then. A greeting without them would lack the
 /// height and the draft, which costs its phone two round trips.
 pub(crate) const TAKEOVER_PAUSE_US: u64 = 60_000;
+/// By then idle phones have found a new leader by their pings. Until then it summons those with news.
+pub(crate) const SUMMONS_MS: u64 = 30_000;
 /// A slower commit counts as this slow, so that one hang does not hold claims up for long.
 pub(crate) const LONGEST_COMMIT_MS: u64 = 3000;
 
@@ -175,8 +179,10 @@ pub(crate) const IDLE_ROOM_BLOCKS: Height = MAX_EXPIRY_BLOCKS;
 pub(crate) const IDLE_WAIT_BLOCKS: Height = 30;
 /// How long the relay goes on gathering funds after it has lacked some.
 pub(crate) const SHORTAGE_BLOCKS: Height = 15;
-/// A payment that has been allowed has its letter within this long.
-pub(crate) const FORECAST_BLOCKS: Height = 15;
+/// And after it has rejected a payment, whose payer may try again in a minute.
+pub(crate) const REJECTION_BLOCKS: Height = 35;
+/// Long enough for an offer that waits for credit to be looked at again, and for a peer to answer.
+pub(crate) const CREDIT_HELD_MS: u64 = 3 * INQUIRY_MS;
 /// A payee's relay that has not answered for an offer in this long is asked again.
 pub(crate) const INQUIRY_MS: u64 = 1000;
 /// How long a coin is kept for the transaction that splits it.

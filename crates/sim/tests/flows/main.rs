@@ -3,6 +3,7 @@
 mod amends;
 mod bare_reveals;
 mod batching;
+mod brakes;
 mod breaches;
 mod busy_towers;
 mod called_off;
@@ -36,6 +37,7 @@ mod operators;
 mod orders;
 mod outages;
 mod overloads;
+mod owed_records;
 mod passes;
 mod payments;
 mod races;
