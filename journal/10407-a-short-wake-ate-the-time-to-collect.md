@@ -11,6 +11,7 @@
 1. It offers with half of the 1% that it may add. The other half is left for its guess of the height, so the sum still keeps within 1%. For a day that is seven minutes.
 2. If less than the whole time is left when it is about to sign, it sends `CallOff` first. The relay's record decides, as for a cancel. A payment of under 100 minutes gets 30 s for its saving all the same, or a slow link would never pay.
 3. A payment that its relay ends as never saved goes back to the outbox with a new secret, unless its user has called it off, its time in the outbox is over, its expiry is fixed or its channel has ended.
+   One that lapses again in the session that has renewed it is rejected. Without that, the seeds with slow links renewed a life of a few blocks for a whole day.
 
 The order keeps its id, its number and its one line. So a restore must never take the first hold's end for the order's:
 

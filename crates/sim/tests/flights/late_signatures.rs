@@ -144,6 +144,7 @@ fn a_cancel_or_a_close_at_any_moment_ends_it_unless_it_is_saved() {
 #[test]
 fn it_is_not_offered_again_once_its_day_in_the_outbox_is_over() {
     let mut world = pay_in_a_short_wake(Lost::Proposal, LIFE / 2);
+    world.reboot_phone(PAYER, None);
     world.shift_clock(PAYER, 25 * 3_600_000);
     visit(&mut world, PAYER);
     assert_eq!(lines(&world), [OutgoingStage::Rejected(Rejection::Unsent)]);

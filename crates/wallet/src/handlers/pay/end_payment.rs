@@ -39,6 +39,11 @@ impl EndPaymentHandler<'_> {
             }
             _ => {}
         }
+        // No cut has caused this second lapse, so its life is too short for the link.
+        if !was_saved && self.link.talk().offers.is_renewed(&hash) {
+            let is_it = |it: &Outgoing| it.face.hash == hash && it.handling.called_off().is_none();
+            self.outgoing.handle(is_it, |it| it.call_off(Rejection::Lapsed));
+        }
         let is_locked = self.channels.is_locked(&hash);
         let Some(stage) = self.outgoing.hear(outcome) else { return };
         if is_locked {

@@ -36,6 +36,8 @@ pub(crate) struct Offers {
     gives_way_until_ms: u64,
     pace: Pace,
     has_added_hold: bool,
+    /// The new hashes of the orders that have been renewed in this session.
+    renewed: BTreeSet<PaymentHash>,
 }
 
 impl Offers {
@@ -137,6 +139,14 @@ impl Offers {
     pub fn forget_all(&mut self) {
         self.standing.clear();
         self.pace.on_dial(0);
+    }
+
+    pub fn note_renewed(&mut self, hash: PaymentHash) {
+        self.renewed.insert(hash);
+    }
+
+    pub fn is_renewed(&self, hash: &PaymentHash) -> bool {
+        self.renewed.contains(hash)
     }
 
     pub fn note_told(&mut self, hash: PaymentHash) {
