@@ -126,6 +126,8 @@ layout! {
     drawn_under: Option<u32> = relays.drawn_under,
     #[serde(with = "upgrade::added_since_0_8")]
     kbit_s: u16 = link_history.kbit_s,
+    #[serde(with = "upgrade::added_since_0_9")]
+    past_cheats: BTreeSet<RelayId> = channels.past_cheats,
 }
 
 impl Account {
@@ -169,6 +171,7 @@ impl Account {
             backup_starts: BackupStarts::default(),
             wake_token: KeptWakeToken::default(),
             last_closed: None,
+            past_cheats: BTreeSet::new(),
             accepted: AcceptedRecord::default(),
             purses: PursesRecord::default(),
             till: TillRecord::default(),
@@ -221,6 +224,7 @@ impl Parts {
                 home: account.home,
                 ended: account.ended,
                 last_closed: account.last_closed,
+                past_cheats: account.past_cheats,
             }),
             funds: Stored::new(FundsRecord {
                 opening: account.opening,

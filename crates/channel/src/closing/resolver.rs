@@ -174,6 +174,8 @@ impl<'a> Resolver<'a> {
                 let old = by == side && live.iter().all(|live| live.state.number > state);
                 // A backup makes any commitment look old, by leaving its state out.
                 let old = old && (!self.closing.may_be_behind || self.out.penalty_suffered > 0);
+                // A restored wallet may lack the other side's secrets, but a penalty has shown this one.
+                let old = old || self.out.penalty_taken > 0;
                 if old { Standing::Revoked } else { Standing::Unknown }
             }
         };

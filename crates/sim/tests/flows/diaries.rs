@@ -1,5 +1,6 @@
 //! What a wallet's words bring back from its towers, whatever has become of its relay.
 
+mod breaches;
 mod doubts;
 mod large_states;
 mod room;

@@ -10,18 +10,15 @@ use tallyfern_wire::{Amount, RelayId};
 use crate::borrows::MoneyQuery;
 use crate::records::balance::Balance;
 use crate::records::coins::{OwnCoin, Wish, largest, payout_secret};
-use crate::records::home::{Home, Line, has_paid_penalty, was_cheated, was_freed};
+use crate::records::home::{Home, Line, has_paid_penalty, was_cheated};
 use crate::records::incoming::{Incoming, IncomingStage, is_owed_back};
 use crate::records::outgoing::{Outgoing, OutgoingStage};
 
 impl<'a> MoneyQuery<'a> {
     /// The relays that take new phones, and have not cheated this one.
     pub fn serving_relays(&self) -> impl Iterator<Item = RelayId> + use<'a> {
-        let ended = &self.channels.ended;
-        let cheated = move |relay| {
-            let mut there = ended.iter().filter(|home| home.ticket.relay == relay);
-            there.any(|home| was_cheated(home) && !was_freed(home))
-        };
+        let channels = self.channels;
+        let cheated = move |relay| channels.cheats(|_| true).any(|it| it == relay);
         let relays = self.directory.relays.iter();
         relays
             .filter(move |it| it.status == RelayStatus::Serving && !cheated(it.id))

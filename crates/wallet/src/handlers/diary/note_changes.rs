@@ -219,6 +219,14 @@ impl News<'_> {
         }
     }
 
+    /// It rides on the page that calls the channel over.
+    fn add_cheats(&mut self) {
+        let cheats = self.wallet.channels.cheats(Home::is_closed);
+        for relay in cheats.filter(|&it| self.writer.print(Subject::Cheat(it)).is_none()) {
+            self.others.push((Entry::Cheat(relay), Some(Print::of(&())), Haste::None));
+        }
+    }
+
     fn add_head(&mut self) {
         let head = Head::of(
             self.wallet.channels,
@@ -258,6 +266,7 @@ impl NoteChangesHandler<'_> {
         news.add_plain_coins();
         news.add_payments(is_first);
         news.add_channels();
+        news.add_cheats();
         if is_first || self.accepted.is_changed() {
             news.add_tickets();
         }

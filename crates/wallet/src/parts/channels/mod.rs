@@ -2,6 +2,8 @@
 
 pub(crate) mod application;
 
+use std::collections::BTreeSet;
+
 use bitcoin::Transaction;
 use tallyfern_channel::closing::{Published, Standing};
 use tallyfern_channel::{Channel, State, Violation};
@@ -17,7 +19,7 @@ use tallyfern_wire::{
 use crate::parts::chain::facts::Facts;
 use crate::parts::stored::Stored;
 use crate::records::debts::Debt;
-use crate::records::home::{Claims, Custody, Home, Line, Next, Undone};
+use crate::records::home::{Claims, Custody, Home, Line, Next, Undone, was_cheated, was_freed};
 use crate::records::incoming::{Incoming, IncomingStage};
 use crate::records::outgoing::{Outgoing, OutgoingStage};
 use crate::records::phase::CloseReport;
@@ -33,6 +35,8 @@ pub(crate) struct ChannelsRecord {
     pub ended: Vec<Home>,
     /// The last line whose close the user has ordered.
     pub last_closed: Option<Line>,
+    /// The relays that have cheated a lost phone, in channels that no restore follows any more.
+    pub past_cheats: BTreeSet<RelayId>,
 }
 
 impl Channels {
@@ -326,6 +330,17 @@ impl Channels {
     pub fn take_published_state(&mut self, line: Line, channel: Channel) {
         self.edit_line(line).channel = channel;
         self.follow_again(line);
+    }
+
+    /// The relays that have cheated in a channel that passes `test`, or in a lost phone's.
+    pub fn cheats(&self, test: fn(&Home) -> bool) -> impl Iterator<Item = RelayId> {
+        let homes =
+            self.ended.iter().filter(move |it| was_cheated(it) && !was_freed(it) && test(it));
+        homes.map(|it| it.ticket.relay).chain(self.past_cheats.iter().copied())
+    }
+
+    pub fn recall_cheat(&mut self, relay: RelayId) {
+        self.edit().past_cheats.insert(relay);
     }
 
     pub fn recall_ordered_close(&mut self, line: Option<Line>) {

@@ -78,6 +78,7 @@ pub(crate) enum Subject {
     Delivered(u64),
     Contact(Number),
     Piece(Nonce, u32),
+    Cheat(RelayId),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -116,6 +117,8 @@ pub(crate) enum Entry {
     Delivered(DeliveredRun),
     Contact(Number, Box<DatedContact>),
     Piece(Piece),
+    /// It has cheated in a channel that is over, which no restore follows on chain.
+    Cheat(RelayId),
 }
 
 impl Entry {
@@ -141,6 +144,7 @@ impl Entry {
             Self::Ids(_) => Subject::Ids,
             Self::Profile(_) => Subject::Profile,
             Self::Contact(number, _) => Subject::Contact(number),
+            Self::Cheat(relay) => Subject::Cheat(relay),
             Self::Piece(ref it) => it.subject(),
             Self::Revision(ref it) => Subject::Revision(it.number, it.revised_ms),
         }

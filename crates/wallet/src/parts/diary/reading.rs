@@ -14,7 +14,7 @@ use tallyfern_wire::diary::{DiaryPage, PageId, PageSet, Wanted};
 use tallyfern_wire::directory::{Directory, TowerEntry};
 use tallyfern_wire::groups::GroupStatus;
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::{GroupId, Tag, TowerId, upgrade};
+use tallyfern_wire::{GroupId, RelayId, Tag, TowerId, upgrade};
 
 pub(crate) use self::history::{Dating, RecalledTransfer};
 use crate::parts::contacts::Contacts;
@@ -229,6 +229,11 @@ impl Reading {
     /// Oldest first.
     pub fn heads(&self) -> impl Iterator<Item = &Head> {
         self.kept().filter_map(|it| if let Entry::Head(head) = it.1 { Some(head) } else { None })
+    }
+
+    pub fn cheats(&self) -> impl Iterator<Item = RelayId> {
+        self.kept()
+            .filter_map(|it| if let Entry::Cheat(relay) = it.1 { Some(*relay) } else { None })
     }
 
     fn state(&self, volume: u64, brief: &BriefState) -> LiveState {

@@ -84,6 +84,7 @@ impl TakeDiaryHandler<'_> {
                 self.channels.follow_again(line);
             }
         }
+        reading.cheats().for_each(|relay| self.channels.recall_cheat(relay));
         let last_index = channels.last().map(|it| it.index);
         for head in reading.heads() {
             self.funds.raise_room(head.room);
