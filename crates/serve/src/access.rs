@@ -153,6 +153,7 @@ impl<'a> Access<'a> {
             let (former, generation) = (self.kept_mark()?, self.store.generation()?);
             if !self.is_latest(former)? {
                 tokens::turn_all_off(office)?;
+                crate::recounting::note_gap(office)?;
                 webhooks::pause_all(office)?;
             }
             let done = work(office)?;

@@ -26,7 +26,6 @@ pub use self::waiting::Waiting;
 use crate::office::Record;
 use crate::payments::{Names, Status, Terms};
 use crate::refusal::Code;
-use crate::spending::Now;
 use crate::tokens::Token;
 use crate::vouchers::Voucher;
 use crate::{Key, Office, Refusal, Time, Units};
@@ -378,7 +377,7 @@ pub fn put(
         checked => checked?,
     }
     pass::check(phone.wallet(), &orders, wishes.is_pass_fresh)?;
-    let (due, now) = (orders.len(), Now::of(phone.wallet()));
+    let (due, now) = (orders.len(), token.catch_up(office, phone)?);
     if wishes.dry_run {
         let total: Units = vouchers.iter().map(|it| Units(it.total)).sum();
         token.check_charge(office, total.0, now)?;

@@ -116,7 +116,7 @@ async fn drive(
             stepped = phone.step() => stepped?,
             round = jobs.next_round() => {
                 let office = office.office.lock().await;
-                let replies = office.transact(|| round.work(&office, &mut phone));
+                let replies = phone.without_storing(|phone| office.transact(|| round.work(&office, phone)));
                 drop(office);
                 // Payments are stored after their keys and charges, and never without them.
                 let replies = replies.inspect_err(|_| phone.halt())?;

@@ -21,6 +21,7 @@ mod office;
 mod orders;
 mod outline;
 pub mod payments;
+mod recounting;
 mod refusal;
 mod seat;
 pub mod sheet;

@@ -9,7 +9,6 @@ use utoipa::ToSchema;
 
 use crate::outline::Outline;
 use crate::payments::{Names, Payment, lifetime};
-use crate::spending::Now;
 use crate::tokens::Token;
 use crate::values::AmountText;
 use crate::vouchers::Voucher;
@@ -190,7 +189,7 @@ pub(crate) fn refund(
     order: RefundOrder,
 ) -> Result<phone::Refund, Refusal> {
     let (expiry, is_the_rest) = (Some(order.expiry), Some(order.amount.is_none()));
-    let now = Now::of(phone.wallet());
+    let now = token.catch_up(office, phone)?;
     let admit = |id, total, made| {
         Voucher { names: Names::default(), expiry, total, is_the_rest }
             .admit(office, token, id, made, now)

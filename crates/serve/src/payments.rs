@@ -14,7 +14,6 @@ use tallyfern_wire::name::KnownName;
 use tallyfern_wire::request::PaymentRequest;
 use utoipa::ToSchema;
 
-use crate::spending::Now;
 use crate::tokens::Token;
 use crate::values::AmountText;
 use crate::vouchers::Voucher;
@@ -310,7 +309,7 @@ pub(crate) fn put(
     let total = order.amount.saturating_add(phone.wallet().fee(order.amount));
     let voucher = Voucher { names: Names::of_key(key), expiry, total, is_the_rest: None };
     let stored = phone.store().order(id)?.map(|it| Time::from_unix_ms(it.created_ms));
-    let now = Now::of(phone.wallet());
+    let now = token.catch_up(office, phone)?;
     // One of this round is in the outbox, and not yet stored.
     let unstored = || phone.wallet().outbox().any(|it| it == id).then(|| now.time());
     let made = stored.or_else(unstored);

@@ -9,8 +9,8 @@ use tallyfern_wire::Amount;
 use crate::office::Record;
 use crate::{Key, Office, Refusal, Time};
 
-const HOUR_MS: u64 = 3_600_000;
-const DAY_MS: u64 = 24 * HOUR_MS;
+pub(crate) const HOUR_MS: u64 = 3_600_000;
+pub(crate) const DAY_MS: u64 = 24 * HOUR_MS;
 
 /// The present, as a wallet can vouch for it.
 #[derive(Clone, Copy)]

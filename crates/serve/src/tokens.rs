@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wallet::phone::Store;
-use tallyfern_wallet::{PurseWish, Wallet};
+use tallyfern_wallet::PurseWish;
+use tallyfern_wallet::phone::{Phone, Store};
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::{Secret, sha256};
 use tallyfern_wire::invoice::Payee;
@@ -13,7 +13,7 @@ use utoipa::ToSchema;
 
 use crate::office::Record;
 use crate::refusal::Code;
-use crate::spending::{Now, Spending};
+use crate::spending::{HOUR_MS, Now, Spending};
 use crate::{Key, Office, Refusal, Time, Units};
 
 const MAX_TOKENS: usize = 1000;
@@ -149,7 +149,7 @@ impl Token {
         if self.daily_limit.is_none() {
             return Ok(());
         }
-        let name = [&id.to_le_bytes(), self.name.as_ref()].concat();
+        let name = self.charge_name(id);
         if let Some(earlier) = office.get::<Charge>(&name)? {
             let mut spending = Spending::read(office, &self.name, now)?;
             spending.take_back(earlier.total, earlier.hour);
@@ -163,14 +163,15 @@ impl Token {
     pub(crate) fn admit_purse(
         &self,
         office: &Office,
-        wallet: &Wallet,
+        phone: &Phone,
         wish: &PurseWish,
     ) -> Result<(), Refusal> {
+        let wallet = phone.wallet();
         if wish.amount == 0 || wallet.purse_wishes().contains(wish) {
             return Ok(());
         }
         self.check_payment(wish.amount)?;
-        self.check_charge(office, wish.amount, Now::of(wallet))?;
+        self.check_charge(office, wish.amount, self.catch_up(office, phone)?)?;
         let Some(Units(most)) = self.daily_limit else { return Ok(()) };
         let name = |payee: Option<Payee>| payee.map(|it| hex::encode(it.payment_key.0));
         let (mut locked, own) = (BTreeMap::<_, Amount>::new(), name(wish.payee));
@@ -191,20 +192,30 @@ impl Token {
         office.put(&self.name, &PursePayees(payees))
     }
 
-    /// For what was spent at `time`, and so cannot be refused.
+    /// For orders that have been made, and so cannot be refused: each one's id, total and time. None
+    /// counts twice.
     pub(crate) fn charge_late(
         &self,
         office: &Office,
-        total: Amount,
-        time: Time,
+        orders: Vec<(u64, Amount, Time)>,
         now: Now,
     ) -> Result<(), Refusal> {
         if self.daily_limit.is_none() {
             return Ok(());
         }
         let mut spending = Spending::read(office, &self.name, now)?;
-        spending.add(total, time);
+        for (id, total, time) in orders {
+            if office.get::<Charge>(self.charge_name(id))?.is_none() {
+                spending.add(total, time);
+                office
+                    .put(self.charge_name(id), &Charge { hour: time.unix_ms() / HOUR_MS, total })?;
+            }
+        }
         spending.store(office, &self.name)
+    }
+
+    fn charge_name(&self, id: u64) -> Vec<u8> {
+        [&id.to_le_bytes(), self.name.as_ref()].concat()
     }
 
     /// Gives a height to the charges that were made with none, and forgets those that have ended.

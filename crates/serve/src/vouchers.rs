@@ -76,7 +76,7 @@ impl Voucher {
             return Ok(());
         }
         office.put(id.to_le_bytes(), self)?;
-        token.charge_late(office, self.total, time, now)
+        token.charge_late(office, vec![(id, self.total, time)], now)
     }
 
     /// Gives what `token` is to be charged for it `now`.

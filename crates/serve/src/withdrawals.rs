@@ -8,7 +8,6 @@ use utoipa::ToSchema;
 
 use crate::history::Transfer;
 use crate::payments::{Names, absence};
-use crate::spending::Now;
 use crate::tokens::Token;
 use crate::values::AmountText;
 use crate::vouchers::Voucher;
@@ -41,7 +40,7 @@ pub fn put(
     let stored = phone.store().dated_withdrawal(id)?.map(|(at_ms, _)| Time::from_unix_ms(at_ms));
     let voucher =
         Voucher { names: Names::of_key(key), total: amount + SPLICE_FEE, ..Voucher::default() };
-    let now = Now::of(phone.wallet());
+    let now = token.catch_up(office, phone)?;
     voucher.admit(office, token, id, stored.or((!is_new).then(|| now.time())), now)?;
     Ok(phone.queue_withdrawal(id, amount, to).map(|()| is_new)?)
 }

@@ -21,7 +21,6 @@ use crate::desk::Desk;
 use crate::office::Record;
 use crate::payments::{self, Names, Status, Terms};
 use crate::seat::SharedPhone;
-use crate::spending::Now;
 use crate::tokens::Right::{Read, Receive, Spend};
 use crate::tokens::Token;
 use crate::values::AmountText;
@@ -133,7 +132,7 @@ async fn put_purse(
     }
     let keep = desk.read(move |office, _| {
         let phone = seat.phone_mut();
-        token.admit_purse(office, phone.wallet(), &wish)?;
+        token.admit_purse(office, phone, &wish)?;
         phone.keep_purse(wish)?;
         Ok(Purses::of(phone.wallet()))
     });
@@ -229,7 +228,8 @@ fn sell(
     if made.is_none() {
         // Before the notes are spent, so that a crash cannot lift a limit.
         let voucher = voucher(phone.fee_from_purse(&order)?);
-        office.transact(|| voucher.admit(office, token, id, None, Now::of(phone.wallet())))?;
+        office
+            .transact(|| voucher.admit(office, token, id, None, token.catch_up(office, phone)?))?;
     } else if phone.wallet().paid_in_notes(id).is_none()
         && !status(phone)?.has_failed()
         && let Some(first) = office.get(id.to_le_bytes())?
@@ -240,7 +240,7 @@ fn sell(
     let (code, fee) = (paid.code.to_string(), Units(paid.fee));
     let notes = Notes { code, fee, bound: paid.is_bound, status: status(phone)? };
     office.transact(|| {
-        let now = Now::of(phone.wallet());
+        let now = token.catch_up(office, phone)?;
         made.map_or(Ok(()), |made| voucher(paid.fee).put_if_lost(office, token, id, made, now))?;
         office.put(id.to_le_bytes(), &notes).map(|()| notes)
     })

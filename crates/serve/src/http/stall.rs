@@ -16,13 +16,13 @@ use super::extract::{Body, Keyed, Path, Patience, Query};
 use super::made;
 use super::paying::payment;
 use crate::desk::Desk;
-use crate::office::Record;
+use crate::office::{Record, unusable};
 use crate::payments::{self, Payment, Status};
 use crate::refusal::Code;
 use crate::seat::{Seat, SharedPhone};
 use crate::tokens::Right::{Read, Receive, Spend};
 use crate::tokens::Token;
-use crate::{Office, Refusal, Time, Units};
+use crate::{Key, Office, Refusal, Time, Units};
 
 pub fn routes() -> OpenApiRouter<Desk> {
     (OpenApiRouter::new().routes(routes!(cancel_payment)).routes(routes!(get_ticket)))
@@ -30,7 +30,7 @@ pub fn routes() -> OpenApiRouter<Desk> {
         .routes(routes!(accept_once))
 }
 
-/// For work that stores a turn. In a round of jobs, that would store other callers' payments before their keys.
+/// For work that needs its turn taken at once. A round of jobs takes one only at its end.
 pub(super) async fn alone<T: Send + 'static>(
     desk: &Desk,
     shared: &Arc<SharedPhone>,
@@ -169,6 +169,14 @@ impl Record for Acceptance {
     const KIND: &'static str = "acceptance";
 }
 
+/// The wallet stores a sale's key with the sale, and keeps it until the next. So a kill cannot part them.
+fn file_receipt(office: &Office, store: &Store) -> Result<(), Refusal> {
+    let Some(receipt) = store.last_receipt()? else { return Ok(()) };
+    let (key, acceptance): (Key, Acceptance) =
+        serde_json::from_slice(&receipt).map_err(unusable)?;
+    office.get::<Acceptance>(&key)?.map_or_else(|| office.put(&key, &acceptance), |_| Ok(()))
+}
+
 /// Accept a buyer's ticket or notes under a key
 ///
 /// Give each sale its own key. A repeat gets the first answer, and the same code under another key
@@ -190,16 +198,18 @@ async fn accept_once(
     let accept = alone(&desk, &shared, move |office, phone| {
         let least_s = least.map_or(0, |it| it.seconds());
         let body = office.digest("acceptance", &[code.as_bytes(), &least_s.to_le_bytes()]);
+        file_receipt(office, phone.store())?;
+        let is_new = office.get::<Acceptance>(&key)?.is_none();
+        if is_new {
+            phone.accept_with_receipt(&code, least, |wallet, it| {
+                let receipt = (&key, Acceptance(body, Accepted::of(wallet, it)));
+                serde_json::to_vec(&receipt).expect("it has no map")
+            })?;
+            file_receipt(office, phone.store())?;
+        }
         match office.get(&key)? {
-            Some(Acceptance(first, answer)) if first == body => Ok(made(false, answer)),
-            Some(_) => {
-                Err(Refusal::new(Code::KeyTaken, "this key was used before, with another body"))
-            }
-            None => {
-                let accepted = phone.accept(&code, least)?;
-                let answer = Accepted::of(phone.wallet(), &accepted);
-                office.put(&key, &Acceptance(body, answer.clone())).map(|()| made(true, answer))
-            }
+            Some(Acceptance(first, answer)) if first == body => Ok(made(is_new, answer)),
+            _ => Err(Refusal::new(Code::KeyTaken, "this key was used before, with another body")),
         }
     });
     accept.await

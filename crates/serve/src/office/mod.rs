@@ -189,6 +189,14 @@ impl Office {
         Ok(writing.commit().map(|()| done)?)
     }
 
+    /// As [`Self::transact`], unless a transaction has begun already.
+    pub(crate) fn within_transaction<T>(
+        &self,
+        work: impl FnOnce() -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
+        if self.connection.is_autocommit() { self.transact(work) } else { work() }
+    }
+
     /// A part of a transaction that is undone alone if it is refused. The outer error ends the whole.
     pub(crate) fn attempt<T>(
         &self,

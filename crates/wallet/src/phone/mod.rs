@@ -111,6 +111,8 @@ pub struct Phone {
     wake_at: Option<Instant>,
     events: VecDeque<Event>,
     write_failed: bool,
+    /// See [`Self::without_storing`].
+    defers_turns: bool,
     /// Why the keystore refused the mark of the last turn, which the file has.
     mark_failure: Option<String>,
     /// Why a turn has failed after its order was stored.
@@ -227,6 +229,7 @@ impl Phone {
             wake_at,
             events,
             write_failed,
+            defers_turns: false,
             mark_failure: None,
             untold_failure: Cell::default(),
         };
@@ -442,6 +445,9 @@ impl Phone {
     /// Save, then send (R7, R8).
     fn finish_turn_with(&mut self, extras: Extras) -> Result<(), Error> {
         self.check_disk()?;
+        if self.defers_turns {
+            return Ok(());
+        }
         // R4: after a suspension every height and answer is older than it looks, so all are dropped.
         if self.clock.has_slipped() {
             if self.radio.is_some() {

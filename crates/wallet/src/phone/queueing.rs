@@ -101,6 +101,15 @@ impl Phone {
         Ok(())
     }
 
+    /// Nothing that `work` does is stored or sent until the next [`Self::store_queued`], whichever
+    /// calls it makes. So its caller can store its own records first. Show no answer before then.
+    pub fn without_storing<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        let before = std::mem::replace(&mut self.defers_turns, true);
+        let done = work(self);
+        self.defers_turns = before;
+        done
+    }
+
     pub fn store_queued(&mut self) -> Result<(), Error> {
         if self.wallet.parts.is_unsaved() { self.finish_turn() } else { self.check_disk() }
     }

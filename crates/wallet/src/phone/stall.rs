@@ -6,10 +6,11 @@ use tallyfern_wire::payment::ticket::PaymentTicket;
 use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::purse::SealedTender;
 
+use super::store::Extras;
 use super::{Error, PaymentStatus, Phone, Store};
 use crate::{
     AcceptError, Accepted, Direction, Event, Order, Outgoing, OutgoingStage, PurseError, Span,
-    Wishes,
+    Wallet, Wishes,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -139,6 +140,24 @@ impl Phone {
         self.take_events().for_each(on_event);
         self.go_offline().await;
         ran
+    }
+
+    /// As [`Self::accept`]. What `receipt` gives is stored in the same write, so a caller that is
+    /// killed finds it in [`Store::last_receipt`] exactly if the payment was accepted.
+    pub fn accept_with_receipt(
+        &mut self,
+        code: &str,
+        least: Option<Span>,
+        receipt: impl FnOnce(&Wallet, &Accepted) -> Vec<u8>,
+    ) -> Result<(), Error> {
+        self.finish_turn()?;
+        let accepted = self.without_storing(|it| it.accept(code, least))?;
+        let receipt = Some(receipt(&self.wallet, &accepted));
+        match self.finish_turn_with(Extras { receipt, ..Extras::default() }) {
+            // As in `store_order`: it is in the file.
+            Err(_) if self.mark_failure.is_some() => Ok(()),
+            stored => stored,
+        }
     }
 
     /// Takes a payment on the code that its payer shows, with or without coverage. It is on the disk

@@ -338,3 +338,16 @@ fn what_is_stored_offline_after_a_suspension_has_the_present_time() {
     rig.phone.finish_turn().unwrap();
     assert!(rig.phone.store.events(1).unwrap()[0].created_ms >= before_ms);
 }
+
+#[test]
+fn no_call_stores_a_turn_while_its_caller_has_records_to_store_first() {
+    let mut rig = Rig::new();
+    let stored = |phone: &Phone| phone.store.wallet().unwrap().profile().pays_anonymously;
+    rig.phone.without_storing(|phone| {
+        phone.set_profile(crate::Profile { pays_anonymously: true, ..Default::default() }).unwrap();
+        phone.set_note_cap(5).unwrap();
+        assert!(!stored(phone));
+    });
+    rig.phone.store_queued().unwrap();
+    assert!(stored(&rig.phone));
+}

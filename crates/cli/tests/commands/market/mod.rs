@@ -9,6 +9,7 @@ mod late;
 mod names;
 mod notes;
 mod numbers;
+mod old_offices;
 mod orders;
 mod passes;
 mod repeats;

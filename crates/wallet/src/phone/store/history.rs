@@ -45,7 +45,7 @@ impl HistoryLine {
         if let Self::Payment(entry) = self { Some(entry) } else { None }
     }
 
-    fn created_ms(&self) -> u64 {
+    pub fn created_ms(&self) -> u64 {
         let (Self::Payment(Entry { created_ms, .. }) | Self::Transfer { created_ms, .. }) = self;
         *created_ms
     }
