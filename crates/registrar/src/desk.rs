@@ -9,7 +9,6 @@ use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
 use tallyfern_admin::http::{Answer, Handler, Request, StatusCode, answer};
 use tallyfern_wire::directory::Directory;
-use tallyfern_wire::pass::PassRules;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
@@ -74,12 +73,12 @@ impl Desk {
             |_| (StatusCode::PAYLOAD_TOO_LARGE, format!("a body has up to {MAX_BODY_BYTES} bytes"));
         let body =
             Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(too_large)?.to_bytes();
-        let (book, rules) = (self.book.clone(), self.directory.borrow().policy().passes);
+        let (book, directory) = (self.book.clone(), self.directory.borrow().clone());
         let is_change = head.method != "GET";
         let work = move || {
             let path = percent_decode_str(head.uri.path()).decode_utf8_lossy();
             let mut book = book.lock().expect("a panic ends the process");
-            let outcome = route(&mut book, &rules, head.method.as_str(), &path, &body);
+            let outcome = route(&mut book, &directory, head.method.as_str(), &path, &body);
             book.check_mark()?;
             outcome
         };
@@ -105,7 +104,8 @@ fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, (StatusCode, String)> {
     serde_json::from_slice(body).map_err(|cause| (StatusCode::BAD_REQUEST, cause.to_string()))
 }
 
-fn route(book: &mut Book, rules: &PassRules, method: &str, path: &str, body: &[u8]) -> Outcome {
+fn route(book: &mut Book, directory: &Directory, method: &str, path: &str, body: &[u8]) -> Outcome {
+    let rules = &directory.policy().passes;
     match (method, &Vec::from_iter(path.split('/'))[..]) {
         ("PUT", ["", "v1", "numbers", number]) => {
             let number = book.number(number)?;
@@ -127,10 +127,10 @@ fn route(book: &mut Book, rules: &PassRules, method: &str, path: &str, body: &[u
         ("PUT", ["", "v1", "passes", wallet]) => {
             let wallet = book.wallet(wallet)?;
             let is_new = book.put_passes(&[(wallet, parse(body)?)], rules)? > 0;
-            Ok((stored(is_new), json!(book.pass(wallet, rules)?)))
+            Ok((stored(is_new), json!(book.pass(wallet, directory)?)))
         }
         ("GET", ["", "v1", "passes", wallet]) => {
-            Ok((StatusCode::OK, json!(book.pass(book.wallet(wallet)?, rules)?)))
+            Ok((StatusCode::OK, json!(book.pass(book.wallet(wallet)?, directory)?)))
         }
         ("POST", ["", "v1", "passes"]) => {
             let changes = parse_many(body, |it| book.wallet(it))?;

@@ -1,7 +1,6 @@
 //! The registrar's side of its links to the relays, with no socket and no clock.
 
 use std::collections::BTreeMap;
-use std::iter::zip;
 
 use anyhow::{Context, ensure};
 use tallyfern_wire::pass::{FromRegistrar, MAX_PASS_ENTRIES, ToRegistrar};
@@ -54,14 +53,15 @@ impl Liaison {
             return Ok(Some(Vec::new()));
         }
         match codec::decode(bytes)? {
-            ToRegistrar::Ask { claims, earlier } => {
-                ensure!(claims.len().max(earlier.len()) <= MAX_PASS_ENTRIES, "too long a question");
-                let answers = self.book.answer(link.relay, &claims, &earlier)?;
+            ToRegistrar::Ask { claims, reports, census_done_under } => {
+                ensure!(claims.len().max(reports.len()) <= MAX_PASS_ENTRIES, "too long a question");
+                let answers =
+                    self.book.answer(link.relay, (&claims, &reports), census_done_under)?;
                 Ok(Some(codec::encode(&FromRegistrar::Answers(answers))))
             }
-            ToRegistrar::Taken(usages) => {
-                ensure!(usages.len() == link.told.len(), "an answer out of turn");
-                self.book.on_taken(link.relay, zip(link.told.drain(..), usages))?;
+            ToRegistrar::Taken => {
+                ensure!(!link.told.is_empty(), "an answer out of turn");
+                self.book.on_taken(link.relay, &std::mem::take(&mut link.told))?;
                 Ok(None)
             }
         }

@@ -8,6 +8,7 @@
 mod asked;
 mod book;
 mod bulk;
+mod census;
 mod country;
 mod desk;
 mod folder;

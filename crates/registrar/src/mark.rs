@@ -14,7 +14,7 @@ use tallyfern_wire::birth::Birth;
 use tallyfern_wire::codec;
 
 use crate::book::invalid;
-use crate::{Book, BookError, history, main_file};
+use crate::{Book, BookError, history, main_file, seats};
 
 const PREFIX: &str = "mark-";
 
@@ -107,7 +107,7 @@ impl Book {
             Backup::HasEveryChange if highest > own => return Err(BookError::Old),
             Backup::HasEveryChange => {}
             // The relays name their wallets again to a new key.
-            Backup::MayLackChanges => _ = book.execute("DELETE FROM seats", [])?,
+            Backup::MayLackChanges => seats::forget_all(&book)?,
         }
         let mark = tempfile::NamedTempFile::new_in(&self.folder)?;
         let birth = codec::encode(&Birth::of(mark.as_file())?);

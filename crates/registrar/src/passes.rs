@@ -2,6 +2,7 @@
 
 use rusqlite::{OptionalExtension, params};
 use serde::{Deserialize, Serialize};
+use tallyfern_wire::directory::Directory;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::number::Number;
 use tallyfern_wire::pass::{Pass, PassRules, WalletId};
@@ -9,7 +10,7 @@ use tallyfern_wire::request::PaymentRequest;
 use tallyfern_wire::{PhoneId, RelayId};
 
 use crate::book::invalid;
-use crate::{Book, BookError, seats};
+use crate::{Book, BookError, census, seats};
 
 /// A field that is left out stays as it is.
 #[derive(Clone, Default, PartialEq, Deserialize)]
@@ -27,7 +28,7 @@ pub struct IssuedPass {
     pub is_suspended: bool,
     /// The one that lets it pay.
     pub relay: Option<RelayId>,
-    /// That relay, if there is one, has committed the pass as it is here.
+    /// No relay lets the wallet pay by any other pass, or by none.
     pub is_in_force: bool,
 }
 
@@ -75,16 +76,22 @@ impl Book {
         })
     }
 
-    pub fn pass(&self, holder: PhoneId, rules: &PassRules) -> Result<IssuedPass, BookError> {
+    pub fn pass(&self, holder: PhoneId, directory: &Directory) -> Result<IssuedPass, BookError> {
         let book = self.connection.unchecked_transaction()?;
         let pass = read(&book, &holder)?.ok_or(BookError::NoPass)?;
-        let seats = seats::of(&book, &holder)?;
+        let (seats, rules) = (seats::of(&book, &holder)?, directory.policy().passes);
+        let relay = seats.iter().find(|it| it.is_home()).map(|it| it.relay);
+        let is_behind =
+            seats.iter().any(|it| it.is_behind() && !directory.status(it.relay).has_ended());
+        // Passes may have been off under any directory that the registrar has missed, and let a stranger in.
+        let serial = if relay.is_some() { 0 } else { directory.serial };
+        let is_counted = !rules.are_required() || census::is_done(&book, directory, serial)?;
         Ok(IssuedPass {
             wallet: WalletId(holder).to_string(),
             tier: rules.tier_of(pass).map(|it| it.name.clone()).unwrap_or_default(),
             is_suspended: pass.is_suspended,
-            relay: seats.iter().find(|it| it.is_home()).map(|it| it.relay),
-            is_in_force: seats.iter().all(|it| !it.is_home() || !it.is_due),
+            relay,
+            is_in_force: is_counted && !is_behind,
         })
     }
 }

@@ -8,6 +8,7 @@ use tallyfern_chain::{ChainClient, KnownDirectory};
 use tallyfern_net::{Event, LinkId, Switchboard};
 use tallyfern_wire::crypto::DhKey;
 use tallyfern_wire::directory::{Directory, RelayEntry, RelayStatus};
+use tallyfern_wire::pass::PASS_LINK_HELLO;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -115,5 +116,5 @@ fn redial(
     let serves = directory.pass_rules().is_some() && directory.is_registrars_key(&own_key.public());
     let is_wanted = |it: &&RelayEntry| serves && it.status != RelayStatus::Abandoned;
     let wanted = Vec::from_iter(directory.relays.iter().filter(is_wanted));
-    dial_only(switchboard, (own_key, &[]), &wanted, links);
+    dial_only(switchboard, (own_key, PASS_LINK_HELLO), &wanted, links);
 }

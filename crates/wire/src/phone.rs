@@ -13,7 +13,7 @@ use crate::directory::{DirectoryDifference, DirectoryDigests, SignedDirectory};
 use crate::envelope::{Attestation, Challenge, Envelope, GatedReveal};
 use crate::features::Features;
 use crate::forwarding::{Bucket, Forwarding};
-use crate::pass::Allowance;
+use crate::pass::{Allowance, EarlierChannel};
 use crate::payment::{Face, Letter, Notice, SpareKey};
 use crate::peer::Revoked;
 use crate::purse::{Assigned, Assignment, Backing, NoteOffer};
@@ -225,6 +225,8 @@ pub enum ToRelay {
     Together(Vec<PaymentHash>, Extent, Goods),
     /// Signs the early timeout of the published claim lock that begins with this payment.
     WaiveClaim(PaymentHash, Signature),
+    /// Wrapped, before a `Request`, from a wallet that may have no pass as its relay has ended.
+    HadChannel(Box<EarlierChannel>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

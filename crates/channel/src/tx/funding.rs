@@ -280,7 +280,7 @@ pub(crate) fn channel_digest(purpose: &str, keys: &Sides<VerifyKey>, at: OutPoin
     digest(purpose, &[&keys.host.0, &keys.guest.0, txid, &vout])
 }
 
-pub(crate) fn tag(keys: &Sides<VerifyKey>, funding: OutPoint) -> Tag {
+pub fn tag(keys: &Sides<VerifyKey>, funding: OutPoint) -> Tag {
     Tag(*channel_digest("channel tag", keys, funding).first_chunk().expect("a tag is shorter"))
 }
 

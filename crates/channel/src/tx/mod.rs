@@ -26,6 +26,7 @@ pub use fees::{BELL_VALUE, BUDGET, lock_cost, reserve};
 pub(crate) use funding::channel_digest;
 pub use funding::{
     Funding, FundingError, MAX_FUNDING_COINS, Spliced, host_cost, splice_chain_fee, splice_cost,
+    tag,
 };
 pub use view::{ChainView, FeeCoin, Spends};
 pub use waiving::{waive_claims, waive_holds};

@@ -187,23 +187,26 @@ fn change_pass(
     is_suspended: Option<bool>,
 ) -> anyhow::Result<()> {
     let is_change = tier.is_some() || is_suspended.is_some();
-    let (wallet, rules) = confirmed(folder, is_change, |book, directory| {
+    let (wallet, directory) = confirmed(folder, is_change, |book, directory| {
         let (wallet, rules) = (book.wallet(wallet)?, directory.policy().passes);
         if is_change {
             book.put_passes(&[(wallet, PassChange { tier, is_suspended })], &rules)?;
         }
-        Ok((wallet, rules))
+        Ok((wallet, directory.clone()))
     })?;
     let book = folder.book()?;
     let until = Instant::now() + if is_change { RELAY_PATIENCE } else { Duration::ZERO };
-    while !book.pass(wallet, &rules)?.is_in_force && Instant::now() < until {
+    while !book.pass(wallet, &directory)?.is_in_force && Instant::now() < until {
         std::thread::sleep(LOOK_EVERY);
     }
-    let pass = book.pass(wallet, &rules)?;
-    if !rules.are_required() {
+    let pass = book.pass(wallet, &directory)?;
+    if directory.pass_rules().is_none() {
         warn("The network requires no passes, so this one limits nothing.");
     } else if !pass.is_in_force {
-        warn("Its relay has yet to hear of this. It will, once it and `registrar serve` both run.");
+        warn(
+            "Its relay has yet to hear of this, or some relay has yet to name its wallets. That ends \
+             once they and `registrar serve` all run, and the directory lists this registrar.",
+        );
     }
     Ok(say(serde_json::to_string(&pass)?)?)
 }

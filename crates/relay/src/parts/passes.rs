@@ -4,15 +4,17 @@ use serde::{Deserialize, Serialize};
 use tallyfern_replica::StateView;
 use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::directory::Directory;
-use tallyfern_wire::pass::{Leeway, PassEntry, Tier};
+use tallyfern_wire::pass::{Day, Leeway, Pass, PassEntry, Tier, Usage};
 use tallyfern_wire::upgrade::{self, DroppedSince09};
 use tallyfern_wire::{Amount, Height, PhoneId, StateNumber, Tag};
 
-use crate::store::{LoadError, PagedTable, Prefix, Readings, Table, stored};
+use crate::store::{LoadError, PagedTable, Prefix, Readings, Roster, Table, stored};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PassRecord {
     pub entry: PassEntry,
+    /// What 0.9.0 knew of all other relays together. It counts until the registrar's next word.
+    summed: Usage,
     told_at: DroppedSince09<Option<Height>>,
     #[serde(with = "upgrade::added_since_0_9")]
     leeway: Leeway,
@@ -28,17 +30,25 @@ struct Unheard {
     after: Option<(Tag, StateNumber)>,
 }
 
+/// What a wallet's `accept` keeps to, once it has heard of this pass.
+pub(crate) fn limit_of_sales(pass: Pass, directory: &Directory) -> Amount {
+    directory.tier_of(pass).map_or(Amount::MAX, |it| if pass.is_suspended { 0 } else { it.balance })
+}
+
 impl PassRecord {
     pub fn leeway(&self) -> &Leeway {
         &self.leeway
     }
 
-    /// What its wallet's `accept` keeps to, once it has heard.
-    pub fn limit_of_sales(&self, directory: &Directory) -> Amount {
-        let pass = self.entry.pass;
-        directory
-            .tier_of(pass)
-            .map_or(Amount::MAX, |it| if pass.is_suspended { 0 } else { it.balance })
+    pub fn spent_elsewhere(&self, day: Day) -> Amount {
+        let all = self.entry.elsewhere.iter().map(|(_, it)| it).chain([&self.summed]);
+        all.map(|it| it.spent.within(day)).fold(0, Amount::saturating_add)
+    }
+
+    /// A relay that has ended keeps no channel, and may never say so.
+    pub fn balance_elsewhere(&self, directory: &Directory) -> Amount {
+        let live = self.entry.elsewhere.iter().filter(|(it, _)| !directory.status(*it).has_ended());
+        live.map(|(_, it)| it.balance).fold(self.summed.balance, Amount::saturating_add)
     }
 
     /// A relay that has ended may never say what the wallet has used there.
@@ -54,19 +64,25 @@ struct Census {
     registrar: DhPublic,
     last: Option<PhoneId>,
     is_done: bool,
+    /// That of 0.9.0 had none, and could miss a wallet, so it is made again.
+    #[serde(with = "upgrade::added_since_0_9")]
+    has_reports: bool,
 }
 
 pub(crate) struct Passes {
     table: PagedTable<PhoneId, PassRecord>,
     census: Table<(), Census>,
+    /// Wallets whose home is elsewhere, until the registrar has heard the last of their usage here.
+    leavers: Roster<PhoneId>,
 }
 
-stored!(Passes: table, census);
+stored!(Passes: table, census, leavers);
 
 impl Passes {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
         let table = PagedTable::open(state, Prefix::Passes)?;
-        Ok(Self { table, census: Table::load(state, Prefix::Census)? })
+        let leavers = Roster::load(state, Prefix::Leavers)?;
+        Ok(Self { table, census: Table::load(state, Prefix::Census)?, leavers })
     }
 
     /// `None` if no limit holds: passes are off, or the census has yet to reach this member.
@@ -84,19 +100,37 @@ impl Passes {
         self.table.read_ahead(phone, readings);
     }
 
-    pub fn keep(&mut self, phone: PhoneId, entry: PassEntry) {
-        match self.table.get(&phone) {
-            Some(known) if known.entry == entry => {}
-            Some(_) => self.table.edit(&phone).expect("it was just seen").entry = entry,
-            None => {
-                let (told_at, leeway) = Default::default();
-                self.table.insert(phone, PassRecord { entry, told_at, leeway, unheard: None })
-            }
+    pub fn keep(&mut self, phone: PhoneId, mut entry: PassEntry, directory: &Directory) {
+        self.leavers.set(phone, !entry.is_home);
+        let known = self.table.get(&phone);
+        let mut leeway = known.map(|it| it.leeway.clone()).unwrap_or_default();
+        entry.leeway.take().into_iter().for_each(|it| leeway.join(it));
+        leeway.raise(limit_of_sales(entry.pass, directory));
+        // A registrar that has been recovered knows only of the relays that have reported since.
+        let earlier =
+            known.filter(|_| entry.is_home).into_iter().flat_map(|it| &it.entry.elsewhere);
+        let unlisted = earlier.filter(|(relay, _)| entry.elsewhere.iter().all(|it| it.0 != *relay));
+        entry.elsewhere.extend(Vec::from_iter(unlisted.cloned()));
+        if known.is_none_or(|it| {
+            (&it.entry, &it.leeway, &it.summed) != (&entry, &leeway, &Usage::default())
+        }) {
+            let ((summed, told_at), unheard) =
+                (Default::default(), known.and_then(|it| it.unheard));
+            self.table.insert(phone, PassRecord { entry, summed, told_at, leeway, unheard });
         }
     }
 
     pub fn forget(&mut self, phone: &PhoneId) {
         self.table.remove(phone);
+        self.forget_leaver(*phone);
+    }
+
+    pub fn leavers(&self) -> impl Iterator<Item = PhoneId> {
+        self.leavers.iter()
+    }
+
+    pub fn forget_leaver(&mut self, phone: PhoneId) {
+        self.leavers.set(phone, false);
     }
 
     /// It writes nothing unless that is news.
@@ -142,13 +176,14 @@ impl Passes {
 
     /// The last member that this registrar has heard of. `None` once it has heard of all.
     pub fn census_for(&self, registrar: DhPublic) -> Option<Option<PhoneId>> {
-        let census = self.census.get(&()).filter(|it| it.registrar == registrar);
+        let census = self.census.get(&()).filter(|it| it.registrar == registrar && it.has_reports);
         census.map_or(Some(None), |it| (!it.is_done).then_some(it.last))
     }
 
     /// A page with no `last` member ends it.
     pub fn on_census_page(&mut self, registrar: DhPublic, last: Option<PhoneId>) {
-        self.census.insert((), Census { registrar, last, is_done: last.is_none() });
+        self.census
+            .insert((), Census { registrar, last, is_done: last.is_none(), has_reports: true });
     }
 
     /// While passes are off, wallets can become members with none.

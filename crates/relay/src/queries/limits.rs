@@ -10,7 +10,7 @@
 //! What has passed is never judged again, and no limit stops a withdrawal.
 
 use tallyfern_channel::State;
-use tallyfern_wire::pass::{Allowance, Barrier, Hour, Usage};
+use tallyfern_wire::pass::{Allowance, Barrier, Day, Hour, Usage};
 use tallyfern_wire::peer::Marks;
 use tallyfern_wire::phone::{Goods, Rejection};
 use tallyfern_wire::{Amount, Height, PhoneId, Tag};
@@ -32,10 +32,10 @@ impl LimitsQuery<'_> {
     }
 
     /// As [`Self::check_offer`], for a payment that is proposed and so may count already.
-    pub fn check_saving(&self, payment: &Payment) -> Result<Option<Hour>, Rejection> {
-        let (amount, now) = (payment.face.amount, Hour::of(self.chain.height()));
-        let counts = payment.counted_in().is_some_and(|it| it.is_within_day_of(now));
-        self.check_spending(payment.payer, || amount, if counts { 0 } else { amount })
+    pub fn check_saving(&self, payment: &Payment) -> Result<(), Rejection> {
+        let counts = payment.counted_in().is_some_and(|it| self.day().counts(it));
+        let amount = payment.face.amount;
+        self.check_spending(payment.payer, || amount, if counts { 0 } else { amount }).map(drop)
     }
 
     /// For a payment of this `size`, which adds `more` to the day's sum.
@@ -56,7 +56,11 @@ impl LimitsQuery<'_> {
             (record.is_complete(directory), Rejection::LimitsUnknown),
         ];
         checks.into_iter().try_for_each(|(passed, reason)| passed.then_some(()).ok_or(reason))?;
-        Ok(Some(Hour::of(self.chain.height())))
+        Ok(Some(self.day().last_hour()))
+    }
+
+    pub fn day(&self) -> Day {
+        Day::up_to(self.chain.height(), self.settings.directory.block_ms)
     }
 
     /// A note always gets its letter, as its payee may have given goods for it.
@@ -125,7 +129,8 @@ impl LimitsQuery<'_> {
     /// Its letters are left out, as they are in its channel a moment later.
     pub fn allowance(&self, phone: PhoneId) -> Option<Allowance> {
         let (record, _) = self.members.passes().limiting(&phone, &self.settings.directory)?;
-        let (pass, besides) = (record.entry.pass, record.entry.elsewhere.balance);
+        let (pass, besides) =
+            (record.entry.pass, record.balance_elsewhere(&self.settings.directory));
         Some(Allowance { pass, spent: self.spent(phone, record), besides })
     }
 
@@ -148,13 +153,14 @@ impl LimitsQuery<'_> {
     }
 
     fn spent(&self, phone: PhoneId, record: &PassRecord) -> Amount {
-        let now = Hour::of(self.chain.height());
-        let here = self.payments.spendings().of(&phone).map_or(0, |it| it.of_last_day(now));
-        here.saturating_add(record.entry.elsewhere.spent.of_last_day(now))
+        let here = self.payments.spendings().of(&phone).map_or(0, |it| it.within(self.day()));
+        here.saturating_add(record.spent_elsewhere(self.day()))
     }
 
     fn besides(&self, phone: PhoneId, record: &PassRecord) -> Amount {
-        self.mail.unrevealed_for(phone).saturating_add(record.entry.elsewhere.balance)
+        self.mail
+            .unrevealed_for(phone)
+            .saturating_add(record.balance_elsewhere(&self.settings.directory))
     }
 
     /// Only near the limit are its holds looked up.

@@ -3,6 +3,7 @@
 use tallyfern_channel::Violation;
 use tallyfern_wire::ConnectionId;
 use tallyfern_wire::channel::Step;
+use tallyfern_wire::pass::PASS_LINK_HELLO;
 
 use super::{Relay, speaker};
 use crate::io::Input;
@@ -14,7 +15,8 @@ impl Relay {
         let parts = &mut self.parts;
         match input {
             Input::Accepted { connection, peer, ref hello }
-                if hello.is_empty() && parts.settings.directory.is_registrars_key(&peer) =>
+                if hello == PASS_LINK_HELLO
+                    && parts.settings.directory.is_registrars_key(&peer) =>
             {
                 parts.keep_passes().on_accepted(connection, peer)
             }

@@ -21,6 +21,7 @@ pub enum Prefix {
     Endings = b'|',
     Passes = b'u',
     Census = b'A',
+    Leavers = b',',
     Spendings = b'F',
     Setbacks = b'I',
     FirstBusyPayer = b']',

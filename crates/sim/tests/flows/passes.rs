@@ -4,6 +4,7 @@ mod coins;
 mod rig;
 mod sales;
 mod saving;
+mod seats;
 mod support;
 
 use std::cell::Cell;

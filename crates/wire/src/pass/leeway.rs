@@ -4,6 +4,8 @@
 //! within the limit that it has last heard of, and all other money comes in only while it fits. So she
 //! never has more than that limit on top of what has fitted, and only a modified wallet asks for more.
 
+use std::cmp::Ordering;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Amount, Height};
@@ -42,9 +44,28 @@ impl Leeway {
         self.believed > limit
     }
 
+    /// When she last heard of a lower limit.
+    pub fn heard_at(&self) -> Option<Height> {
+        self.earlier.last().map(|&(height, _)| height)
+    }
+
+    /// Takes in what another relay knows of her beliefs, unless she has heard of a limit here since.
+    pub fn join(&mut self, other: Self) {
+        match other.heard_at().cmp(&self.heard_at()) {
+            Ordering::Greater => (self.believed, self.earlier) = (other.believed, other.earlier),
+            Ordering::Equal => self.raise(other.believed),
+            Ordering::Less => {}
+        }
+    }
+
+    /// Any relay may have told her of `limit`.
+    pub fn raise(&mut self, limit: Amount) {
+        self.believed = self.believed.max(limit);
+    }
+
     /// The news may never arrive, so it can only raise what she believes.
     pub fn on_told(&mut self, limit: Amount, balance: impl FnOnce() -> Amount) {
-        self.believed = self.believed.max(limit);
+        self.raise(limit);
         self.fitted =
             if self.fitted > limit { self.fitted.min(balance()).max(limit) } else { limit };
     }

@@ -1,5 +1,6 @@
 //! Passes: who may have a channel, and within which limits. See `docs/operating/registrar.md`.
 
+mod earlier;
 mod id;
 mod leeway;
 mod link;
@@ -7,10 +8,13 @@ mod spending;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::earlier::EarlierChannel;
 pub use self::id::{NotAWalletId, WalletId};
 pub use self::leeway::Leeway;
-pub use self::link::{FromRegistrar, MAX_PASS_ENTRIES, PassEntry, ToRegistrar, Usage};
-pub use self::spending::{Hour, Spending};
+pub use self::link::{
+    Claim, FromRegistrar, MAX_PASS_ENTRIES, PASS_LINK_HELLO, PassEntry, Report, ToRegistrar, Usage,
+};
+pub use self::spending::{Day, Hour, Spending};
 use crate::Amount;
 use crate::directory::Directory;
 

@@ -4,26 +4,36 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use crate::{Amount, Height};
 
-const HOURS_A_DAY: u32 = 24;
+/// Sums are stored by it, so it is the same at any pace of the chain.
+const HOUR_BLOCKS: Height = 1800;
+const DAY_MS: u64 = 86_400_000;
 
+/// An hour at the usual 2 s a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Hour(u32);
 
-impl Hour {
-    pub fn of(height: Height) -> Self {
-        Self(height / (DEFAULT_EXPIRY_BLOCKS / HOURS_A_DAY))
+/// The hours in which a payment still counts: the present one, and as many before it as make a day.
+#[derive(Clone, Copy)]
+pub struct Day {
+    first: Hour,
+    last: Hour,
+}
+
+impl Day {
+    pub fn up_to(height: Height, block_ms: u64) -> Self {
+        let hours = DAY_MS.div_ceil(block_ms.max(1).saturating_mul(HOUR_BLOCKS.into())) as u32;
+        let last = height / HOUR_BLOCKS;
+        Self { first: Hour(last.saturating_sub(hours)), last: Hour(last) }
     }
 
-    pub fn is_within_day_of(self, now: Self) -> bool {
-        self >= now.day_before()
+    pub fn last_hour(self) -> Hour {
+        self.last
     }
 
-    /// The first that still counts. So a payment counts for 24 to 25 hours.
-    fn day_before(self) -> Self {
-        Self(self.0.saturating_sub(HOURS_A_DAY))
+    pub fn counts(self, hour: Hour) -> bool {
+        hour >= self.first
     }
 }
 
@@ -31,20 +41,21 @@ impl Hour {
 pub struct Spending(BTreeMap<Hour, Amount>);
 
 impl Spending {
-    pub fn of_last_day(&self, now: Hour) -> Amount {
-        self.0.range(now.day_before()..).fold(0, |sum, (_, &it)| it.saturating_add(sum))
+    pub fn within(&self, day: Day) -> Amount {
+        self.0.range(day.first..).fold(0, |sum, (_, &it)| it.saturating_add(sum))
     }
 
-    /// It keeps only the day that ends with its latest hour.
     pub fn add(&mut self, hour: Hour, amount: Amount) {
         let sum = self.0.entry(hour).or_default();
         *sum = sum.saturating_add(amount);
-        let latest = self.0.last_key_value().map_or(hour, |(&it, _)| it);
-        self.0.retain(|&it, _| it >= latest.day_before());
     }
 
-    pub fn add_all(&mut self, other: &Self) {
-        other.0.iter().for_each(|(&hour, &amount)| self.add(hour, amount));
+    pub fn has_any_before(&self, day: Day) -> bool {
+        self.0.first_key_value().is_some_and(|(&hour, _)| !day.counts(hour))
+    }
+
+    pub fn forget_before(&mut self, day: Day) {
+        self.0.retain(|&hour, _| day.counts(hour));
     }
 
     pub fn take_back(&mut self, hour: Hour, amount: Amount) {
@@ -58,14 +69,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_payment_counts_for_a_whole_day_and_is_then_forgotten() {
-        let (mut spent, day) = (Spending::default(), DEFAULT_EXPIRY_BLOCKS);
-        spent.add(Hour::of(1799), 5);
-        spent.add(Hour::of(1800), 20);
-        spent.take_back(Hour::of(1800), 10);
-        let sums = [1799, 1800, 3600].map(|it| spent.of_last_day(Hour::of(it + day)));
-        assert_eq!(sums, [15, 10, 0]);
-        (0..100).for_each(|hour| spent.add(Hour(hour), 1));
-        assert_eq!(spent.0.len(), 25);
+    fn a_payment_counts_for_a_whole_day_and_is_then_forgotten_at_any_pace_of_the_chain() {
+        for block_ms in [2000, 500, 10] {
+            let (mut spent, day) = (Spending::default(), (DAY_MS / block_ms) as Height);
+            let at = |height| Day::up_to(height, block_ms);
+            spent.add(at(1799).last_hour(), 5);
+            spent.add(at(1800).last_hour(), 20);
+            spent.take_back(at(1800).last_hour(), 10);
+            assert_eq!([1799, 1800, 3600].map(|it| spent.within(at(it + day))), [15, 10, 0]);
+            assert!(spent.has_any_before(at(1800 + day)));
+            spent.forget_before(at(1800 + day));
+            assert_eq!(spent.0.len(), 1);
+        }
     }
 }

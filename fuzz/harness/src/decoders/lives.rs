@@ -6,7 +6,7 @@ use std::sync::{LazyLock, Mutex};
 use tallyfern_channel::tx::recoin;
 use tallyfern_wire::chain::USUAL_FEE_RATE;
 use tallyfern_wire::channel::Coin;
-use tallyfern_wire::pass::{FromRegistrar, Pass, PassEntry, Usage};
+use tallyfern_wire::pass::{FromRegistrar, PassEntry};
 use tallyfern_wire::{Height, codec};
 
 use crate::dice::Dice;
@@ -67,15 +67,12 @@ static STAGES: LazyLock<Mutex<Vec<Disks>>> = LazyLock::new(|| {
     let mut stage = Stage::new(Plot::HostRelay);
     stage.world.require_passes();
     live(&mut stage, 1);
-    let entry = PassEntry {
-        pass: Pass::default(),
-        is_home: true,
-        awaited: Vec::new(),
-        elsewhere: Usage::default(),
-    };
+    let entry = PassEntry { is_home: true, ..PassEntry::default() };
     let answers = FromRegistrar::Answers(vec![(KEYS.links[&Who::Phone(0)], Ok(entry))]);
     stage.world.say_as_registrar(0, Vec::new());
     stage.world.say_as_registrar(0, codec::encode(&answers));
+    let gone = FromRegistrar::News(vec![(KEYS.links[&Who::Phone(1)], PassEntry::default())]);
+    stage.world.say_as_registrar(0, codec::encode(&gone));
     stage.world.set_online(2, false);
     for amount in [1000; 400].into_iter().chain([POLICY.passes.tiers()[0].payment + 1]) {
         stage.world.pay(0, 2, amount, 1000);
@@ -124,7 +121,7 @@ mod tests {
         // All but `k`, the one number that a leader writes once it has too many records for memory.
         assert_eq!(
             String::from_iter(filled),
-            "#%012456789:;<=>?@ACEFHIKLMNOPSUVXY[_abcdefghilmnopruw{|"
+            "#%,012456789:;<=>?@ACEFHIKLMNOPSUVXY[_abcdefghilmnopruw{|"
         );
     }
 }

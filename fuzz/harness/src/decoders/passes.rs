@@ -3,7 +3,7 @@
 use tallyfern_registrar::{Liaison, PassChange};
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::{Directory, LaterFields};
-use tallyfern_wire::pass::{Barrier, FromRegistrar, Pass, PassEntry, ToRegistrar, Usage};
+use tallyfern_wire::pass::{Barrier, Claim, FromRegistrar, Pass, PassEntry, Report, ToRegistrar};
 use tallyfern_wire::policy::Policy;
 use tallyfern_wire::{ConnectionId, PhoneId, RelayId, codec};
 
@@ -52,9 +52,8 @@ fn now_and_then_spoiled(message: &impl serde::Serialize, dice: &mut Dice) -> Vec
 pub fn at_registrar(dice: &mut Dice) -> Option<()> {
     let (_dir, folder) = new_folder(&DIRECTORY, "127.0.0.1:7440");
     let (mut book, mut liaison) = (folder.book().unwrap(), Liaison::new(folder.book().unwrap()));
-    let mut untaken = [0; 3];
     for _ in 0..MAX_MOVES {
-        let relay = dice.below(untaken.len());
+        let relay = dice.below(3);
         let link = ConnectionId(relay as u64);
         let message = match dice.below(4) {
             0 => {
@@ -64,28 +63,34 @@ pub fn at_registrar(dice: &mut Dice) -> Option<()> {
                 liaison.on_dialled(link, RelayId(relay as u16));
                 continue;
             }
-            1 => ToRegistrar::Taken((0..untaken[relay]).map(|_| FORGE.value(dice)).collect()),
+            1 => ToRegistrar::Taken,
             _ => ToRegistrar::Ask {
-                claims: some(dice, |dice| Some(phone(dice))),
-                earlier: some(dice, |dice| Some((phone(dice), dice.one_in(2)))),
+                claims: some(dice, |dice| {
+                    Some(Claim { wallet: phone(dice), ..FORGE.value(dice)? })
+                }),
+                reports: some(dice, |dice| {
+                    Some(Report { wallet: phone(dice), ..FORGE.value(dice)? })
+                }),
+                census_done_under: dice.one_in(2).then_some(1),
             },
         };
         let answer = liaison.on_frame(link, &now_and_then_spoiled(&message, dice)).ok().flatten();
         let answer = answer.filter(|it| !it.is_empty()).map(|it| (link, it));
-        for (link, frame) in answer.into_iter().chain(liaison.take_news().unwrap()) {
-            if let FromRegistrar::News(news) = codec::decode(&frame).unwrap() {
-                untaken[link.0 as usize] = news.len();
-            }
+        for (_, frame) in answer.into_iter().chain(liaison.take_news().unwrap()) {
+            codec::decode::<FromRegistrar>(&frame).unwrap();
         }
     }
-    book.pass(phone(dice), &POLICY.passes).ok().map(drop)
+    let directory = Directory { later: (&*POLICY).into(), ..Directory::clone(&DIRECTORY) };
+    book.pass(phone(dice), &directory).ok().map(drop)
 }
 
 fn entry(dice: &mut Dice) -> Option<PassEntry> {
     let pass = Pass { tier: dice.of([0, 1, 200]), is_suspended: dice.one_in(4) };
     let awaited = some(dice, |dice| dice.one_in(4).then(|| RelayId(dice.of([0, 1, u16::MAX]))));
-    let elsewhere = if dice.one_in(2) { FORGE.value(dice)? } else { Usage::default() };
-    Some(PassEntry { pass, is_home: !dice.one_in(4), awaited, elsewhere })
+    let elsewhere =
+        some(dice, |dice| Some((RelayId(dice.of([0, 1, u16::MAX])), FORGE.value(dice)?)));
+    let leeway = dice.one_in(2).then(|| FORGE.value(dice)).flatten();
+    Some(PassEntry { pass, is_home: !dice.one_in(4), awaited, elsewhere, leeway })
 }
 
 /// The registrar says anything, among payments. Once it has given two wallets sound passes, they can
@@ -117,8 +122,10 @@ pub fn at_relay(dice: &mut Dice) -> Option<()> {
         }
         stage.wait(dice.of([0, 250]));
     }
-    let (pass, elsewhere) = (Pass { tier: 1, is_suspended: false }, Usage::default());
-    let sound = PassEntry { pass, is_home: true, awaited: Vec::new(), elsewhere };
+    // A relay keeps what the registrar does not say anew.
+    let elsewhere = [0, 1, u16::MAX].map(|it| (RelayId(it), <_>::default())).into();
+    let pass = Pass { tier: 1, is_suspended: false };
+    let sound = PassEntry { pass, is_home: true, elsewhere, ..PassEntry::default() };
     for (relay, phone) in [(0, 0), (1, 2)] {
         let news = FromRegistrar::News(vec![(KEYS.links[&Who::Phone(phone)], sound.clone())]);
         stage.world.say_as_registrar(relay, Vec::new());

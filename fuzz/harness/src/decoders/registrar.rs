@@ -71,7 +71,7 @@ pub fn folder(dice: &mut Dice) -> Option<()> {
     }
     let folder = Folder::open(dir.path()).ok()?;
     let (code, directory, mut book) = (folder.entry(), folder.directory(), folder.book().ok()?);
-    let reads = [book.wallet(NUMBERS[0]).is_ok(), book.pass(holder, &POLICY.passes).is_ok()];
+    let reads = [book.wallet(NUMBERS[0]).is_ok(), book.pass(holder, &DIRECTORY).is_ok()];
     let writes = [book.put_all(&entry).is_ok(), book.put_passes(&change, &POLICY.passes).is_ok()];
     (code.is_ok() && directory.is_ok() && reads == [true; 2] && writes == [true; 2]).then_some(())
 }

@@ -6,6 +6,7 @@ use tallyfern_relay::Input;
 use tallyfern_wire::ConnectionId;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::number::Dialling;
+use tallyfern_wire::pass::PASS_LINK_HELLO;
 use tallyfern_wire::pass::Tier;
 use tallyfern_wire::policy::Policy;
 use tallyfern_wire::registrar::Registrar;
@@ -46,8 +47,10 @@ impl World {
     /// An empty frame is the first of a new link.
     pub fn say_as_registrar(&mut self, relay: usize, bytes: Vec<u8>) {
         let (connection, peer) = (LINK, REGISTRAR_SEED.link_key().public());
-        let dial =
-            [Input::Closed { connection }, Input::Accepted { connection, peer, hello: Vec::new() }];
+        let dial = [
+            Input::Closed { connection },
+            Input::Accepted { connection, peer, hello: PASS_LINK_HELLO.into() },
+        ];
         let dial = dial.into_iter().filter(|_| bytes.is_empty());
         for input in Vec::from_iter(dial).into_iter().chain([Input::Frame { connection, bytes }]) {
             self.relays[relay].handle(self.disks.now_ms, input);

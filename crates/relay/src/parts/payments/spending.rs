@@ -1,7 +1,7 @@
 //! What each payer with a pass has paid at this relay within the last day.
 
 use tallyfern_replica::StateView;
-use tallyfern_wire::pass::{Hour, Spending};
+use tallyfern_wire::pass::{Day, Spending};
 use tallyfern_wire::{PaymentHash, PhoneId};
 
 use super::{Payment, Payments};
@@ -15,11 +15,16 @@ stored!(Spendings: table);
 
 impl Payments {
     /// For a payment that is proposed. It counts for a day from its saving, however late that comes.
-    pub fn count_in(&mut self, hash: &PaymentHash, hour: Option<Hour>) {
-        if let Some(payment) = self.table.get(hash).filter(|it| it.counted_in != hour) {
+    pub fn count_in(&mut self, hash: &PaymentHash, day: Day) {
+        let Some(payment) = self.table.get(hash) else { return };
+        let (payer, hour) = (payment.payer, Some(day.last_hour()));
+        if payment.counted_in != hour {
             self.spendings.take_back(payment);
             self.change(hash, |it| it.counted_in = hour);
             self.table.get(hash).inspect(|it| self.spendings.count(it));
+        }
+        if self.spendings.of(&payer).is_some_and(|it| it.has_any_before(day)) {
+            self.spendings.table.edit(&payer).into_iter().for_each(|it| it.forget_before(day));
         }
     }
 }

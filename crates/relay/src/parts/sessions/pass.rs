@@ -1,6 +1,7 @@
-//! What a session has told its phone of its pass.
+//! What a session has told its phone of its pass, and what the phone has shown to get one.
 
 use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::{RelayId, Tag};
 
 use super::Session;
 use crate::config::Settings;
@@ -10,11 +11,12 @@ pub(super) struct ToldPass {
     directory: u32,
     /// It has yet to show that it knows of a lower limit.
     is_unheard: bool,
+    earlier_channel: Option<(RelayId, Tag)>,
 }
 
 impl ToldPass {
     pub fn new(directory: u32) -> Self {
-        Self { directory, is_unheard: false }
+        Self { directory, is_unheard: false, earlier_channel: None }
     }
 }
 
@@ -33,6 +35,14 @@ impl Session {
     /// Whether the phone has an earlier directory than these settings, and has been sent none.
     pub fn lacks_directory(&self, settings: &Settings) -> bool {
         self.pass.directory < settings.directory.serial
+    }
+
+    pub fn earlier_channel(&self) -> Option<(RelayId, Tag)> {
+        self.pass.earlier_channel
+    }
+
+    pub fn keep_earlier_channel(&mut self, relay: RelayId, tag: Tag) {
+        self.pass.earlier_channel = Some((relay, tag));
     }
 
     pub fn has_unheard_limit(&self) -> bool {

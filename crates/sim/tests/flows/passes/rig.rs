@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use tallyfern_net::{Event, LinkId};
-use tallyfern_registrar::{Folder, IssuedPass, Liaison, PassChange, dialling_of};
+use tallyfern_registrar::{Backup, Folder, IssuedPass, Liaison, PassChange, dialling_of};
 use tallyfern_sim::{Actor, Death, Dial, Env, Input, Party, World};
-use tallyfern_wire::pass::Tier;
+use tallyfern_wire::pass::{PASS_LINK_HELLO, Tier};
 use tallyfern_wire::policy::Policy;
 use tallyfern_wire::{Amount, PhoneId, RelayId};
 use tempfile::TempDir;
@@ -13,7 +13,7 @@ use tempfile::TempDir;
 pub const PAYMENT: Amount = 10_000;
 pub const DAY: Amount = 25_000;
 pub const MOST: Amount = 1_020_000;
-const REGISTRAR: Party = Party::Stranger(7);
+pub const REGISTRAR: Party = Party::Stranger(7);
 const LOOK_EVERY_MS: u64 = 100;
 /// For a restart of every relay, and a few exchanges with the registrar.
 const SETTLING_MS: u64 = 6000;
@@ -29,7 +29,7 @@ impl Actor for Node {
         match input {
             Input::Start => {
                 for relay in env.directory.relays.clone() {
-                    let dial = Dial::new(&relay.addresses, self.own_key, Vec::new());
+                    let dial = Dial::new(&relay.addresses, self.own_key, PASS_LINK_HELLO.into());
                     self.links.insert(env.keep_dialling(me, dial), relay.id);
                 }
                 env.set_timer(me, env.now_ms(), 0);
@@ -87,9 +87,14 @@ impl Operator {
     }
 
     pub fn require_passes(&mut self, world: &mut World, are_required: bool) {
+        self.set_policy(world, are_required);
+        self.start(world);
+    }
+
+    /// The registrar is not started.
+    pub fn set_policy(&mut self, world: &mut World, are_required: bool) {
         self.policy.passes.require(are_required).unwrap();
         world.set_policy(&self.policy);
-        self.start(world);
     }
 
     /// Of the tier `basic`.
@@ -106,6 +111,13 @@ impl Operator {
             Node { liaison, own_key: self.folder.entry().unwrap().link_key, links },
         );
         world.run_for(SETTLING_MS);
+    }
+
+    /// As from a backup. The directory does not list its new key yet.
+    pub fn recover(&mut self, world: &mut World) {
+        self.stop(world);
+        self.folder.recover(Backup::MayLackChanges).unwrap();
+        self.policy.registrar = Some(self.folder.entry().unwrap());
     }
 
     pub fn stop(&self, world: &mut World) {
@@ -128,6 +140,6 @@ impl Operator {
     }
 
     pub fn pass(&self, world: &World, phone: usize) -> Option<IssuedPass> {
-        self.folder.book().unwrap().pass(key_of(world, phone), &self.policy.passes).ok()
+        self.folder.book().unwrap().pass(key_of(world, phone), &world.env.directory).ok()
     }
 }

@@ -212,8 +212,12 @@ fn a_modified_app_gets_no_more_than_twice_its_limit() {
 
 #[test]
 fn a_modified_app_gets_no_notes_that_were_backed_after_it_had_heard_of_its_suspension() {
-    let escapes: [fn(&mut World); 2] = [
+    let escapes: [fn(&mut World); 3] = [
         |_| {},
+        |world| {
+            world.set_status(1, RelayStatus::Draining);
+            reopen(world, TRADER);
+        },
         |world| {
             world.restore_from_seed(TRADER);
             reopen(world, TRADER);

@@ -8,9 +8,10 @@ use tallyfern_channel::{Basis, Channel, ChannelKeys, Draft, Stake, Violation, re
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::{Coin, OutputStatus, coin_script, is_commitment};
 use tallyfern_wire::channel::{self, MAX_RETURNED_COINS, Open, SPLICE_FEE};
-use tallyfern_wire::crypto::VerifyKey;
+use tallyfern_wire::crypto::{SignKey, VerifyKey};
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::limits::MAX_RENEWAL_ROUND_TRIP_MS;
+use tallyfern_wire::pass::EarlierChannel;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::tower::Ticket;
 
@@ -91,7 +92,21 @@ impl OpenChannelHandler<'_> {
         if let Some((coins, (balance, change_key))) = wanted.filter(|_| {
             self.funds.wish.is_none() && self.effects.is_due(self.context, not_before_ms)
         }) {
+            self.show_earlier_channel();
             self.request((&coins, balance), change_key, None, 0);
+        }
+    }
+
+    /// A relay that ended before passes went on has named nobody to the registrar.
+    fn show_earlier_channel(&mut self) {
+        let has_ended = |it: &&Home| self.directory.status(it.ticket.relay).has_ended();
+        let may_lack_pass = self.funds.allowance.is_none() && self.directory.pass_rules().is_some();
+        if let Some(home) = self.channels.ended.iter().rfind(has_ended).filter(|_| may_lack_pass) {
+            let (wallet, terms) = (self.settings.seed.link_key().public(), home.channel.terms());
+            let keys =
+                (terms.keys.host, &SignKey::new(payout_secret(&self.settings.seed, home.index)));
+            let shown = EarlierChannel::sign(wallet, home.ticket, keys, terms.funding);
+            self.link.talk().say_wrapped(&ToRelay::HadChannel(shown.into()));
         }
     }
 

@@ -119,6 +119,11 @@ impl Session {
         }
     }
 
+    /// For a message that a relay of an earlier release must skip.
+    pub fn say_wrapped(&mut self, message: &ToRelay) {
+        self.frames.push_wrapped(message);
+    }
+
     /// The relay proposes what a frame has brought, so a batch and the guess behind it share one. What
     /// has been said before a long batch does not wait for it.
     pub fn say_offers(&mut self, offers: &[ToRelay]) {

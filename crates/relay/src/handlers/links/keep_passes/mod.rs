@@ -1,15 +1,18 @@
 //! Learning wallets' passes from the registrar, and telling their phones.
 
+mod asking;
 mod saving;
 mod telling;
 
-use tallyfern_channel::{Violation, require};
+use tallyfern_channel::{Violation, require, tx};
 use tallyfern_wire::crypto::DhPublic;
-use tallyfern_wire::pass::{Barrier, FromRegistrar, MAX_PASS_ENTRIES, PassEntry, ToRegistrar};
+use tallyfern_wire::pass::{
+    Barrier, EarlierChannel, FromRegistrar, MAX_PASS_ENTRIES, PassEntry, ToRegistrar,
+};
 use tallyfern_wire::{ConnectionId, PhoneId, codec};
 
 use crate::borrows::KeepPassesHandler;
-use crate::parts::registrar::{Asked, ChannelRequest};
+use crate::parts::registrar::ChannelRequest;
 
 impl KeepPassesHandler<'_> {
     pub fn on_accepted(&mut self, connection: ConnectionId, key: DhPublic) {
@@ -36,26 +39,21 @@ impl KeepPassesHandler<'_> {
         match codec::decode(bytes).or(Err(Violation("a frame cannot be read")))? {
             FromRegistrar::Answers(answers) => {
                 require(answers.len() <= 2 * MAX_PASS_ENTRIES, "too many answers")?;
-                let asked =
+                let census =
                     self.registrar.on_answered().ok_or(Violation("an answer out of turn"))?;
-                answers.into_iter().for_each(|(phone, answer)| self.take_answer(phone, answer));
-                asked.census.inspect(|&last| self.members.passes_mut().on_census_page(key, last));
+                answers.into_iter().for_each(|(phone, it)| self.take_answer(phone, it, false));
+                census.inspect(|&last| self.members.passes_mut().on_census_page(key, last));
             }
             FromRegistrar::News(news) => {
                 require(news.len() <= MAX_PASS_ENTRIES, "too much news")?;
-                let take = |(phone, entry): (PhoneId, PassEntry)| {
-                    let usage = (!entry.is_home).then(|| self.limits().usage(phone));
-                    self.take_answer(phone, Ok(entry));
-                    usage
-                };
-                let taken = ToRegistrar::Taken(news.into_iter().map(take).collect());
-                self.effects.send(connection, codec::encode(&taken));
+                news.into_iter().for_each(|(phone, it)| self.take_answer(phone, Ok(it), true));
+                self.effects.send(connection, codec::encode(&ToRegistrar::Taken));
             }
         }
         Ok(())
     }
 
-    fn take_answer(&mut self, phone: PhoneId, answer: Result<PassEntry, Barrier>) {
+    fn take_answer(&mut self, phone: PhoneId, answer: Result<PassEntry, Barrier>, is_news: bool) {
         let entry = match answer {
             Ok(entry) => entry,
             Err(barrier) => {
@@ -68,7 +66,8 @@ impl KeepPassesHandler<'_> {
         let is_opening = self.registrar.holds_request_of(&phone)
             || self.sessions.of(&phone).is_some_and(|it| it.offer_lapses_at_ms().is_some());
         let is_away = !entry.is_home && (is_opening || self.channels.current(&phone).is_some());
-        self.members.passes_mut().keep(phone, entry);
+        self.registrar.on_entry(phone, entry.is_home, is_news);
+        self.members.passes_mut().keep(phone, entry, &self.settings.directory);
         if self.is_complete(&phone) {
             self.registrar.on_decided(phone, None);
         }
@@ -98,10 +97,8 @@ impl KeepPassesHandler<'_> {
         else {
             return;
         };
-        // A claim also has its other relays say again what it has there.
-        let is_stale = !record.entry.is_home || record.entry.elsewhere.balance > 0;
-        if is_stale && self.channels.current(&phone).is_some() {
-            self.registrar.claim(phone);
+        if !record.entry.is_home && self.channels.current(&phone).is_some() {
+            self.registrar.claim(phone, self.chain.height());
         }
     }
 
@@ -115,30 +112,28 @@ impl KeepPassesHandler<'_> {
             self.registrar.release(&phone);
             return Some(request);
         }
-        self.registrar.hold(phone, request, self.context.now_ms)
+        self.registrar.hold(phone, request, (self.context.now_ms, self.chain.height()))
     }
 
-    /// Once in a turn.
-    pub fn ask_registrar(&mut self) {
-        let link = self.registrar.free_link();
-        let has_work = |(_, key)| {
-            self.registrar.has_claims() || self.members.passes().census_for(key).is_some()
-        };
-        let Some((connection, key)) = link.filter(|&it| has_work(it)) else { return };
-        if self.settings.directory.pass_rules().is_none() || !self.rollback.is_serving() {
-            return;
+    /// It counts only if the registrar finds that its relay never named its members.
+    pub fn on_earlier_channel(
+        &mut self,
+        connection: ConnectionId,
+        shown: &EarlierChannel,
+    ) -> Result<(), Violation> {
+        let (session, directory) = (&mut self.sessions[&connection], &self.settings.directory);
+        if session.earlier_channel().is_some() {
+            return Ok(());
         }
-        let claims = self.registrar.take_claims();
-        let page = self.members.passes().census_for(key).map(|last| {
-            let has_channel = |it: &PhoneId| {
-                self.channels.current(it).is_some() || self.channels.attempts(*it).next().is_some()
-            };
-            let members = self.members.after(last).take(MAX_PASS_ENTRIES);
-            Vec::from_iter(members.map(|it| (it, has_channel(&it))))
-        });
-        let census = page.as_ref().map(|it| it.last().map(|(phone, _)| *phone));
-        self.registrar.on_asked(Asked { claims: claims.clone(), census });
-        let question = ToRegistrar::Ask { claims, earlier: page.unwrap_or_default() };
-        self.effects.send(connection, codec::encode(&question));
+        session.count_unpaid_effort()?;
+        let ticket = shown.ticket;
+        if directory.status(ticket.relay).has_ended()
+            && ticket.tag == tx::tag(&shown.keys(), shown.funding)
+            && ticket.is_valid(directory)
+            && shown.is_signed_for(session.phone())
+        {
+            session.keep_earlier_channel(ticket.relay, ticket.tag);
+        }
+        Ok(())
     }
 }

@@ -15,6 +15,7 @@ impl KeepPassesHandler<'_> {
         if holds.peek().is_none() || !self.limits().has_limits(phone) {
             return;
         }
+        let day = self.limits().day();
         // The latest go first, if the day has no room for all.
         for hash in Vec::from_iter(holds).into_iter().rev() {
             let Some(payment) = self.payments.get(&hash).filter(|it| it.is_proposed()) else {
@@ -22,7 +23,7 @@ impl KeepPassesHandler<'_> {
             };
             let face = payment.face;
             match self.limits().check_saving(payment) {
-                Ok(hour) => self.payments.count_in(&hash, hour),
+                Ok(()) => self.payments.count_in(&hash, day),
                 Err(reason) => {
                     let (cause, height) = (SetbackCause::Rejected(reason), self.chain.height());
                     self.gauges.setbacks_mut().note_payment(phone, face, cause, height);

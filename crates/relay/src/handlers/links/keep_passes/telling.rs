@@ -7,12 +7,14 @@ use tallyfern_wire::{Amount, ConnectionId, StateNumber};
 
 use crate::borrows::KeepPassesHandler;
 use crate::parts::mail::LetterName;
+use crate::parts::passes::limit_of_sales;
 
 impl KeepPassesHandler<'_> {
     pub(super) fn tell(&mut self, connection: ConnectionId) {
         let (phone, directory) = (self.sessions[&connection].phone(), &self.settings.directory);
         let Some(record) = self.members.passes().record(&phone, directory) else { return };
-        let (limit, mut leeway) = (record.limit_of_sales(directory), record.leeway().clone());
+        let (limit, mut leeway) =
+            (limit_of_sales(record.entry.pass, directory), record.leeway().clone());
         leeway.on_told(limit, || self.limits().balance(phone, record));
         self.members.passes_mut().set_leeway(&phone, leeway);
         let newest = self
