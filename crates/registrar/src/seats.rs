@@ -147,9 +147,8 @@ fn take_report(book: &Connection, relay: RelayId, report: &Report) -> Result<(),
     let rank = report.channel.map(|it| rank(it, true));
     change_seat(book, holder, Seat::new(relay, LEAVING), |seat, home| {
         seat.rank = seat.rank.max(rank.unwrap_or(0));
-        if !seat.is_home() {
-            seat.usage = report.usage.clone();
-            seat.stage = if report.has_left { LEFT } else { seat.stage };
+        if report.has_left && !seat.is_home() {
+            (seat.stage, seat.usage) = (LEFT, report.usage.clone());
         }
         // With equal ranks, two relays would take the seat from each other for ever.
         rank.is_some() && home < rank

@@ -55,6 +55,7 @@ pub struct Report {
     pub channel: Option<Height>,
     /// The relay lets it pay no more.
     pub has_left: bool,
+    /// Empty unless it has left.
     pub usage: Usage,
     /// If it has left, and had heard of a limit.
     pub leeway: Option<Leeway>,

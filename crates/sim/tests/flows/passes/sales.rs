@@ -1,5 +1,8 @@
 //! No limit takes a sale that an unmodified wallet has accepted, and a modified one gains nothing.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
@@ -134,9 +137,14 @@ fn a_sale_is_paid_wherever_the_wake_is_cut_in_which_its_trader_hears_of_her_susp
 fn a_signature_that_crosses_the_news_of_a_suspension_is_no_hearing() {
     let (mut world, operator) = market(Shape::default());
     hear_of(&mut world, |_| {});
-    // Her signatures are slow, and the news never reaches her.
-    world.tap(|frame, _| match (frame.from, frame.to) {
-        (Party::Phone(TRADER), Party::Replica(..)) if !frame.is_hello => Action::Delay(1000),
+    // Her signature is slow, and the news never reaches her.
+    let has_signed = Rc::new(Cell::new(false));
+    let signs = has_signed.clone();
+    world.tap(move |frame, _| match (frame.from, frame.to) {
+        (Party::Phone(TRADER), Party::Replica(..)) => {
+            let is_step = frame.messages().iter().any(|it| matches!(it, ToRelay::Step(_)));
+            if is_step && !signs.replace(true) { Action::Delay(1000) } else { Action::Pass }
+        }
         (Party::Replica(..), Party::Phone(TRADER)) => {
             let is_news = |it: &ToPhone| matches!(it, ToPhone::Pass(it) if it.pass.is_suspended);
             if frame.messages().iter().any(is_news) { Action::Delay(60_000) } else { Action::Pass }
@@ -145,9 +153,9 @@ fn a_signature_that_crosses_the_news_of_a_suspension_is_no_hearing() {
     });
     assert_eq!(offer(&mut world, 3, TRADER, 1), Ok(()));
     world.wake(TRADER);
-    world.run_for(400);
+    assert!(world.run_until(5000, |_| has_signed.get()));
     operator.suspend(&mut world, TRADER, true);
-    world.run_for(1500);
+    world.run_for(800);
     world.sleep(TRADER);
     world.remove_taps();
     pass_blocks(&mut world, 5);

@@ -1,6 +1,6 @@
 //! Claiming wallets, and reporting on members: all in a census, and later those that have left.
 
-use tallyfern_wire::pass::{Claim, MAX_PASS_ENTRIES, Report, ToRegistrar};
+use tallyfern_wire::pass::{Claim, MAX_PASS_ENTRIES, Report, ToRegistrar, Usage};
 use tallyfern_wire::{Height, PhoneId, codec};
 
 use crate::borrows::KeepPassesHandler;
@@ -71,13 +71,9 @@ impl KeepPassesHandler<'_> {
         let channel = self.signed_at(wallet);
         let has_left = record.map_or(channel.is_none(), |it| !it.entry.is_home);
         let leeway = record.map(|it| it.leeway()).filter(|it| has_left && it.heard_at().is_some());
-        Report {
-            wallet,
-            channel,
-            has_left,
-            usage: self.limits().usage(wallet),
-            leeway: leeway.cloned(),
-        }
+        // The registrar need not know the balance of a wallet that stays.
+        let usage = if has_left { self.limits().usage(wallet) } else { Usage::default() };
+        Report { wallet, channel, has_left, usage, leeway: leeway.cloned() }
     }
 
     /// Of its channel, or of the latest funding that can still confirm.
