@@ -9,15 +9,17 @@
 **Fix.** The wallet judges the wait.
 
 1. It offers with half of the 1% that it may add. The other half is left for its guess of the height, so the sum still keeps within 1%. For a day that is seven minutes.
-2. If less than the whole time is left when it is about to sign, it sends `CallOff` first. The relay's record decides, as for a cancel. A payment of under 100 minutes gets 30 s for its saving all the same, or a slow link would never pay.
+2. If less than the whole time is left when a later session is about to sign, it sends `CallOff` first. The relay's record decides, as for a cancel. A payment of under 100 minutes gets 30 s for its saving all the same, or a slow link would never pay.
 3. A payment that its relay ends as never saved goes back to the outbox with a new secret, unless its user has called it off, its time in the outbox is over, its expiry is fixed or its channel has ended.
-   One that lapses again in the session that has renewed it is rejected. Without that, the seeds with slow links renewed a life of a few blocks for a whole day.
+   One that lapses in the session of its offer is rejected as before, as its life is too short for its link. When those were renewed too, the seeds with slow links had payments unsaved for over 30 s.
 
 The order keeps its id, its number and its one line. So a restore must never take the first hold's end for the order's:
 
 - The relay gets no receipt for that hold's return. With one, it could have a restored wallet show a paid order as rejected.
 - The diary gets a step, `Withdrawn`, which makes the line count as never told. The new offer waits until towers have that page.
 - A handover ends such an order as rejected, as the heir could not withdraw a line in the old volume.
+
+At first a slow link held that page back behind the queued order, which waited for the page. The seeds with slow links found that.
 
 **Not chosen.** If the relay judged the wait, apps of 0.9.0 would show *rejected* for payments that they now deliver. The same hash cannot be offered twice, as the first hold's proofs would pass for the second's.
 With no time added, every gap of over 30 s would cost a new order. A line of its own for each attempt would show a program a rejected id that is then paid.

@@ -19,6 +19,10 @@ impl PaymentsQuery<'_> {
             sent.is_queued()
                 && height.is_some_and(|it| self.is_too_late_at(it, sent))
                 && self.channels.is_locked(&sent.face.hash)
+                && self
+                    .link
+                    .session()
+                    .is_none_or(|it| !it.offers.is_of_this_session(&sent.face.hash))
         };
         self.outgoing.select(|it| it.outcome.is_none() && (it.is_being_called_off() || is_late(it)))
     }

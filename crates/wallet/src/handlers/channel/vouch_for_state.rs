@@ -143,7 +143,9 @@ impl VouchForStateHandler<'_> {
     pub fn carry_receipts_over(&mut self, splice: Tag) {
         let Some(home) = &self.channels.home else { return };
         let (line, tag, state) = (home.line, home.ticket.tag, home.channel.state().number);
-        let returned = self.outgoing.select(|it| it.line == line && it.returned_after.is_some());
+        let returned = self
+            .outgoing
+            .select(|it| it.line == line && it.returned_after.is_some() && !it.wants_renewal());
         let mut all: Vec<_> = returned.into_iter().map(|it| (Kind::ReturnedHold, it)).collect();
         let claimed = self.incoming.iter().filter(|it| it.line == line && it.settled);
         all.extend(claimed.map(|it| (Kind::Claim(it.face.amount), it.face.hash)));

@@ -39,8 +39,9 @@ impl EndPaymentHandler<'_> {
             }
             _ => {}
         }
-        // No cut has caused this second lapse, so its life is too short for the link.
-        if !was_saved && self.link.talk().offers.is_renewed(&hash) {
+        // No cut has caused it, so its life is too short for the link, and it would lapse again.
+        let session = self.link.talk();
+        if !was_saved && session.is_welcomed() && session.offers.is_of_this_session(&hash) {
             let is_it = |it: &Outgoing| it.face.hash == hash && it.handling.called_off().is_none();
             self.outgoing.handle(is_it, |it| it.call_off(Rejection::Lapsed));
         }

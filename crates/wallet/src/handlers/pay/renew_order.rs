@@ -32,7 +32,6 @@ impl RenewOrderHandler<'_> {
     fn renew(&mut self, number: u64, lapsed: PaymentHash) {
         self.acknowledge_end().acknowledge(&ToRelay::OutcomeStored(lapsed));
         self.diary.forget_line(number);
-        let hash = self.outgoing.renew(&lapsed, self.effects.draw());
-        self.link.session_mut().into_iter().for_each(|it| it.offers.note_renewed(hash));
+        self.outgoing.renew(&lapsed, self.effects.draw());
     }
 }

@@ -173,8 +173,8 @@ impl OutgoingPayments {
         Event::Queued { id, amount: face.amount, fee }
     }
 
-    /// For one that [wants renewal](Outgoing::wants_renewal), and whose money is safe. Gives its new hash.
-    pub fn renew(&mut self, hash: &PaymentHash, ephemeral: Secret) -> PaymentHash {
+    /// For one that [wants renewal](Outgoing::wants_renewal), and whose money is safe.
+    pub fn renew(&mut self, hash: &PaymentHash, ephemeral: Secret) {
         let (number, sent) = self.0.remove(hash).expect("the caller has seen it open");
         let (payee, lapsed) = sent.payee.zip(sent.sealing()).expect("it is an order");
         let secret = PaymentSecret::for_payer(&DhKey::new(ephemeral), &payee);
@@ -184,7 +184,6 @@ impl OutgoingPayments {
         let origin = Origin::Order(Sealing { ephemeral, secret, ..lapsed });
         let queued = Terms { id, face, fee, memo, purchase, line }.queued();
         self.0.add(face.hash, number, Outgoing { payee: Some(payee), origin, handling, ..queued });
-        face.hash
     }
 
     /// Changes what is to be done with the payments that pass `test`.
