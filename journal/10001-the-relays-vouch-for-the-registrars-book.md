@@ -17,6 +17,6 @@
 
 **Cost.** One round trip to the relays for each batch of look-ups, and two for a change. With more than half of the relays down, numbers stop.
 
-**What is left.** The sets meet only among the same relays. A relay that is added learns the checkpoint as soon as the registrar reaches it. If the registrar is down meanwhile, is then put back, and reaches only relays that are new, it serves until it reaches an old one.
+**Relays that come and go.** The two sets meet only among the same relays. An independent test of the first version added a relay while the registrar was down, and that relay alone vouched for an old image. So the book records its witnesses. Half of their number, less those that have ended since, may be silent. The present relays are recorded once that is met and most of them hold the checkpoint. An image from before the first checkpoint has no record, and goes by the present relays.
 
 **Tests.** `a_registrar_on_an_image_of_its_whole_disk_answers_nobody`, `a_backup_that_is_put_into_an_open_book_answers_nothing_and_never_catches_up`, and those of `witnesses/roll`.

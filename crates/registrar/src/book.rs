@@ -51,10 +51,11 @@ const SCHEMA: &str = "
     CREATE INDEX IF NOT EXISTS seats_due ON seats (relay) WHERE is_due;
     CREATE TABLE IF NOT EXISTS changes (count INTEGER NOT NULL, birth BLOB NOT NULL) STRICT;
     CREATE TABLE IF NOT EXISTS history (count INTEGER PRIMARY KEY, nonce BLOB NOT NULL) STRICT;
+    CREATE TABLE IF NOT EXISTS witnesses (relay INTEGER PRIMARY KEY) STRICT;
     INSERT INTO changes SELECT 0, x'' WHERE NOT EXISTS (SELECT * FROM changes);";
 /// Each question counts its caller's rows of the day.
 const MAX_LOOKUPS_A_DAY: u32 = 100_000;
-pub(crate) const LOCK_WAIT: Duration = Duration::from_secs(8);
+const LOCK_WAIT: Duration = Duration::from_secs(8);
 const DAY_MS: u64 = 86_400_000;
 
 #[derive(Debug, thiserror::Error)]
@@ -275,7 +276,6 @@ impl Book {
 }
 
 fn migrate(book: &mut Connection) -> Result<(), BookError> {
-    main_file::catch_up(book)?;
     let book = book.transaction_with_behavior(TransactionBehavior::Immediate)?;
     // Another process may have come first.
     if book.pragma_query_value(None, "user_version", |row| row.get::<_, u8>(0))? < VERSION {
@@ -351,6 +351,17 @@ mod tests {
         book.connection.pragma_update(None, "max_page_count", 1 << 20).unwrap();
         assert_eq!(answered(&mut book, &numbers), 1000);
         assert_eq!(stored(&book), Ok(1000));
+    }
+
+    #[test]
+    fn a_long_read_stops_no_change_and_no_start() {
+        let (dir, mut book) = empty_book();
+        let reader = Connection::open(dir.path().join(FILE)).unwrap();
+        reader.execute_batch("BEGIN; SELECT count(*) FROM numbers").unwrap();
+        for _ in 0..2 {
+            book.change(|it| Ok(it.execute("UPDATE changes SET count = count", [])?)).unwrap();
+        }
+        Book::open(dir.path(), book.config.clone()).unwrap();
     }
 
     #[test]

@@ -23,7 +23,8 @@ pub(crate) fn check_written_plainly(number: Number) -> Result<(), BookError> {
     }
     let read = phonenumber::parse(None, &text).or(Err(invalid("no country has such a number")))?;
     match read.format().mode(Mode::E164).to_string() {
-        plain if plain == text => Ok(()),
+        // The library can take a number's own first digit for a trunk prefix.
+        plain if plain == text || !read.is_valid() => Ok(()),
         plain => Err(invalid(format!("if you mean {plain}, write it so"))),
     }
 }
@@ -75,5 +76,6 @@ mod tests {
             check(plain).unwrap();
         }
         assert!(check("+999 12345678").is_err() && check("523456").is_ok());
+        check("+78121234567").unwrap();
     }
 }

@@ -1,6 +1,7 @@
 //! The HTTP interface, for the operator's own systems. It lists nothing.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
+use std::time::Duration;
 
 use http_body_util::{BodyExt, Limited};
 use percent_encoding::percent_decode_str;
@@ -10,14 +11,18 @@ use subtle::ConstantTimeEq;
 use tallyfern_admin::http::{Answer, Handler, Request, StatusCode, answer};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::pass::PassRules;
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::bulk::Bulk;
 use crate::{Book, BookError, Folder, NewEntry, Witnesses};
 
 const MAX_BODY_BYTES: usize = 2 << 20;
 const MAX_ENTRIES: usize = 1000;
+/// For a call's turn at the book, and for all of it. The server hangs up after 10 s.
+const TURN_WAIT: Duration = Duration::from_secs(4);
+const CALL_WAIT: Duration = Duration::from_secs(9);
 
 type Outcome = Result<(StatusCode, Value), (StatusCode, String)>;
 
@@ -76,15 +81,15 @@ impl Desk {
             Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(too_large)?.to_bytes();
         let (book, rules) = (self.book.clone(), self.directory.borrow().policy().passes);
         let is_change = head.method != "GET";
-        let work = move || {
+        let work = move |book: &mut Book| {
             let path = percent_decode_str(head.uri.path()).decode_utf8_lossy();
-            let mut book = book.lock().expect("a panic ends the process");
-            let outcome = route(&mut book, &rules, head.method.as_str(), &path, &body);
+            let outcome = route(book, &rules, head.method.as_str(), &path, &body);
             book.check_mark()?;
             outcome
         };
         let work = async {
-            spawn_blocking(work)
+            let mut book = timeout(TURN_WAIT, book.lock_owned()).await.or(Err(busy()))?;
+            spawn_blocking(move || work(&mut book))
                 .await
                 .map_err(|it| (StatusCode::SERVICE_UNAVAILABLE, it.to_string()))?
         };
@@ -94,11 +99,15 @@ impl Desk {
 
 impl Handler for Desk {
     async fn answer(&self, request: Request) -> Answer {
-        let outcome = self.carry_out(request).await;
+        let outcome = timeout(CALL_WAIT, self.carry_out(request)).await.unwrap_or(Err(busy()));
         let (status, body) =
             outcome.unwrap_or_else(|(status, it)| (status, json!({"message": it})));
         answer(status, "application/json", body.to_string())
     }
+}
+
+fn busy() -> (StatusCode, String) {
+    (StatusCode::SERVICE_UNAVAILABLE, "the registrar is busy. Repeat the call".into())
 }
 
 fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, (StatusCode, String)> {

@@ -148,7 +148,7 @@ impl Folder {
         let open = || {
             match (main_file::is_old(&self.path)?, backup) {
                 (true, Backup::HasEveryChange) => return Err(BookError::Old),
-                (true, Backup::MayLackChanges) => main_file::drop_log(&self.path)?,
+                (true, Backup::MayLackChanges) => main_file::set_log_aside(&self.path)?,
                 (false, _) => {}
             }
             let book = Book::open_unchecked(&self.path, self.config.clone())?;

@@ -1,6 +1,9 @@
-//! The states that the book has been in, so that it knows a checkpoint as its own.
+//! The states that the book has been in, so that it knows a checkpoint as its own, and who holds those.
 
-use rusqlite::{Connection, OptionalExtension};
+use std::collections::BTreeSet;
+
+use rusqlite::{Connection, OptionalExtension, TransactionBehavior};
+use tallyfern_wire::RelayId;
 use tallyfern_wire::checkpoint::Checkpoint;
 use tallyfern_wire::crypto::SignKey;
 
@@ -21,6 +24,26 @@ impl Book {
     pub(crate) fn change_count(&self) -> Result<u64, BookError> {
         let mut query = self.connection.prepare_cached("SELECT count FROM changes")?;
         Ok(query.query_row([], |row| row.get(0))?)
+    }
+
+    pub(crate) fn checkpoints_count(&self) -> Result<u64, BookError> {
+        let mut query = self.connection.prepare_cached("SELECT max(count) FROM history")?;
+        Ok(query.query_row([], |row| row.get(0))?)
+    }
+
+    /// The relays of which most have held its latest checkpoint. It is empty before the first.
+    pub(crate) fn witnesses(&self) -> rusqlite::Result<BTreeSet<RelayId>> {
+        let mut query = self.connection.prepare("SELECT relay FROM witnesses")?;
+        query.query_map([], |row| row.get(0).map(RelayId))?.collect()
+    }
+
+    pub(crate) fn set_witnesses(&mut self, relays: &BTreeSet<RelayId>) -> rusqlite::Result<()> {
+        let book = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        book.execute("DELETE FROM witnesses", [])?;
+        for relay in relays {
+            book.execute("INSERT INTO witnesses VALUES (?)", [relay.0])?;
+        }
+        book.commit()
     }
 
     pub(crate) fn checkpoint(&self, key: &SignKey) -> Result<Checkpoint, BookError> {

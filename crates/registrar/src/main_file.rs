@@ -1,67 +1,60 @@
 //! The book's file by itself, without SQLite's log.
 //!
 //! A backup can be copied over the file while the log stays. SQLite then lays the log's pages over the
-//! old ones, and the mixture has the latest count. So the mark is never raised past the file's own count.
+//! old ones, and the mixture has the latest count. So a second mark has a count that the file has reached.
 
+use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::time::{Duration, Instant};
-use std::{fs, io, thread};
+use std::{fs, io};
 
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use crate::BookError;
-use crate::book::{FILE, LOCK_WAIT};
+use crate::book::FILE;
 use crate::mark::counts_in;
 
-/// Moves all that is committed into the file.
-pub(crate) fn catch_up(book: &Connection) -> Result<(), BookError> {
-    let until = Instant::now() + LOCK_WAIT;
-    // SQLite waits for readers and writers, but not for another connection's checkpoint.
-    while book.query_row("PRAGMA wal_checkpoint(FULL)", [], |row| row.get(0))? {
-        if Instant::now() > until {
-            return Err(io::Error::from(io::ErrorKind::TimedOut).into());
-        }
-        thread::sleep(Duration::from_millis(1));
+const PREFIX: &str = "filed-";
+
+/// Tells whether the file now has all that was committed. It waits for nobody. The log begins anew
+/// only once that is so, and until then it has every page that the file lacks.
+pub(crate) fn catch_up(book: &Connection) -> bool {
+    let counts = book.query_row("PRAGMA wal_checkpoint(PASSIVE)", [], |row| row.try_into());
+    counts.is_ok_and(|(is_busy, logged, moved): (bool, i64, i64)| !is_busy && logged == moved)
+}
+
+/// Take the book's write lock first, and sync the folder afterwards.
+pub(crate) fn set_mark(folder: &Path, count: u64) -> io::Result<()> {
+    let path_of = |count| folder.join(format!("{PREFIX}{count}"));
+    match counts_in(folder, PREFIX)?.into_iter().max() {
+        Some(last) => fs::rename(path_of(last), path_of(last.max(count))),
+        None => File::create(path_of(count)).map(drop),
     }
-    Ok(())
 }
 
 /// Whether it is a backup, so that the log may be another book's. It changes neither.
 pub(crate) fn is_old(folder: &Path) -> Result<bool, BookError> {
-    let (path, marked) = (folder.join(FILE), counts_in(folder)?.into_iter().max().unwrap_or(0));
+    let (path, filed) = (folder.join(FILE), counts_in(folder, PREFIX)?.into_iter().max());
     let name = percent_encode(path.as_os_str().as_bytes(), NON_ALPHANUMERIC);
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
+    let Some(filed) = filed else { return Ok(false) };
     let alone = Connection::open_with_flags(format!("file:{name}?immutable=1"), flags)?;
-    match state_of(&alone)? {
+    match alone.query_row("SELECT count FROM changes", [], |row| row.get::<_, u64>(0)) {
+        Ok(count) => Ok(count < filed),
         // In mid-checkpoint the file is whole only with its log. A backup is whole by itself.
-        None => Ok(false),
-        Some((_, count)) if count >= marked => Ok(false),
-        Some((2.., _)) => Ok(true),
-        // Version 1 raised its mark with the change still in the log.
-        Some(_) => {
-            let mixture = Connection::open_with_flags(&path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-            mixture.busy_timeout(LOCK_WAIT)?;
-            Ok(state_of(&mixture)?.is_none_or(|(version, _)| version > 1))
+        Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt) => Ok(false),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Lets an old file be used as it is. No connection may be open.
+pub(crate) fn set_log_aside(folder: &Path) -> io::Result<()> {
+    for suffix in ["wal", "shm"] {
+        let path = folder.join(format!("{FILE}-{suffix}"));
+        if path.try_exists()? {
+            fs::rename(&path, folder.join(format!("set-aside-{suffix}")))?;
         }
     }
-}
-
-/// The format's version and the count of changes. `None` if the pages do not fit together.
-fn state_of(book: &Connection) -> rusqlite::Result<Option<(u8, u64)>> {
-    let query = "SELECT user_version, count FROM pragma_user_version, changes";
-    match book.query_row(query, [], |row| row.try_into()) {
-        Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt) => Ok(None),
-        state => state.map(Some),
-    }
-}
-
-/// No connection may be open.
-pub(crate) fn drop_log(folder: &Path) -> io::Result<()> {
-    let remove = |suffix| match fs::remove_file(folder.join(format!("{FILE}-{suffix}"))) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        removed => removed,
-    };
-    ["wal", "shm"].into_iter().try_for_each(remove)
+    Ok(())
 }

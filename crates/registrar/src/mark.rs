@@ -30,20 +30,21 @@ fn path_of(folder: &Path, count: u64) -> PathBuf {
 }
 
 /// The counts of the true mark and of all copies.
-pub(crate) fn counts_in(folder: &Path) -> io::Result<Vec<u64>> {
+pub(crate) fn counts_in(folder: &Path, prefix: &str) -> io::Result<Vec<u64>> {
     let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name()));
     let names = names.collect::<io::Result<Vec<_>>>()?;
-    Ok(names.iter().filter_map(|it| it.to_str()?.strip_prefix(PREFIX)?.parse().ok()).collect())
+    Ok(names.iter().filter_map(|it| it.to_str()?.strip_prefix(prefix)?.parse().ok()).collect())
 }
 
 /// Gives the counts of the mark and of the book, which a crash can leave ahead.
-/// `book` must hold the write lock.
-pub(crate) fn check(book: &Connection, folder: &Path) -> Result<(u64, u64), BookError> {
+/// Unless `book` holds the write lock, it can fail because the mark is being moved.
+fn check(book: &Connection, folder: &Path) -> Result<(u64, u64), BookError> {
+    // First, as it is raised after the book.
+    let marked = counts_in(folder, PREFIX)?.into_iter().max().ok_or(BookError::Copy)?;
     let (count, birth): (u64, Vec<u8>) = book
         .prepare_cached("SELECT count, birth FROM changes")?
         .query_row([], |it| it.try_into())?;
     let birth: Birth = codec::decode(&birth).map_err(invalid)?;
-    let marked = counts_in(folder)?.into_iter().max().ok_or(BookError::Copy)?;
     if marked > count {
         return Err(BookError::Old);
     } else if !birth.may_be(Birth::of(&File::open(path_of(folder, marked))?)?) {
@@ -78,16 +79,22 @@ impl Book {
 
     /// It writes nothing. Call it after a read, and before anybody is told.
     pub(crate) fn check_mark(&mut self) -> Result<(), BookError> {
-        let book = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        check(&book, &self.folder).map(drop)
+        if check(&self.connection, &self.folder).is_err() {
+            let book = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+            check(&book, &self.folder)?;
+        }
+        Ok(())
     }
 
     pub(crate) fn raise_mark(&mut self) -> Result<(), BookError> {
-        let count = self.change_count()?;
-        main_file::catch_up(&self.connection)?;
+        let before = self.change_count()?;
+        let is_filed = main_file::catch_up(&self.connection);
         let book = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        let (marked, _) = check(&book, &self.folder)?;
-        Ok(move_mark(&self.folder, marked, marked.max(count))?)
+        let (marked, count) = check(&book, &self.folder)?;
+        if is_filed {
+            main_file::set_mark(&self.folder, before)?;
+        }
+        Ok(move_mark(&self.folder, marked, count)?)
     }
 
     /// For a book that lacks the change with that count. It then refuses with no relay's word.
@@ -101,13 +108,15 @@ impl Book {
     pub(crate) fn mark_anew(&mut self, backup: Backup) -> Result<(), BookError> {
         let book = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         let own: u64 = book.query_row("SELECT count FROM changes", [], |row| row.get(0))?;
-        let earlier = counts_in(&self.folder)?;
+        let earlier = counts_in(&self.folder, PREFIX)?;
         let highest = earlier.iter().copied().fold(own, u64::max);
         match backup {
             Backup::HasEveryChange if highest > own => return Err(BookError::Old),
             Backup::HasEveryChange => {}
             // The relays name their wallets again to a new key.
-            Backup::MayLackChanges => _ = book.execute("DELETE FROM seats", [])?,
+            Backup::MayLackChanges => {
+                book.execute_batch("DELETE FROM seats; DELETE FROM witnesses")?
+            }
         }
         let mark = tempfile::NamedTempFile::new_in(&self.folder)?;
         let birth = codec::encode(&Birth::of(mark.as_file())?);

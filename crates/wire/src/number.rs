@@ -104,9 +104,8 @@ fn digits_of(text: &str) -> Result<(bool, String), NumberError> {
 fn is_decimal(text: &str) -> bool {
     let digits = |it: &str| String::from_iter(it.chars().filter_map(ascii_digit));
     let [whole, fraction] = &Vec::from_iter(text.split('.').map(digits))[..] else { return false };
-    whole.len() >= *TILL_DIGITS.start()
-        && !fraction.is_empty()
-        && (fraction.len() <= 2 || fraction.bytes().all(|it| it == b'0'))
+    let is_whole = whole.len() >= *TILL_DIGITS.start() && fraction.bytes().all(|it| it == b'0');
+    !fraction.is_empty() && (fraction.len() <= 2 || is_whole)
 }
 
 impl Dialling {
@@ -201,7 +200,7 @@ mod tests {
             assert!(matches!(read(text), Err(NumberError::Length { .. })), "{text}");
         }
         assert_eq!(read("2.54712E+11"), Err(NumberError::Rounded));
-        for text in ["523456.0", "52345.00", "523 456.5", "712345678.000"] {
+        for text in ["523456.0", "5234.0", "52345.00", "523 456.5", "712345678.000"] {
             assert_eq!(read(text), Err(NumberError::Decimal), "{text}");
         }
         assert_eq!(read("O712345678"), Err(NumberError::Character('o')));

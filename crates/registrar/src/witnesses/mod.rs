@@ -52,7 +52,7 @@ impl Witnesses {
         directory: watch::Receiver<Directory>,
     ) -> anyhow::Result<(Self, impl Future<Output = BookError> + use<>)> {
         let (seed, (requests, queued)) = (folder.seed()?, mpsc::channel(MAX_QUEUED));
-        let (roll, own_key) = (Roll::new(folder.book()?, seed.identity_key()), seed.link_key());
+        let (roll, own_key) = (Roll::new(folder.book()?, seed.identity_key())?, seed.link_key());
         let work = async move {
             let Err(error) = canvass(roll, Arc::new(own_key), directory, queued).await;
             error

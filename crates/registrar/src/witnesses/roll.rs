@@ -1,6 +1,6 @@
 //! What each relay has said of the book, and whether enough have. It has no socket and no clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
 use tallyfern_wire::checkpoint::{Advance, Checkpoint};
@@ -40,13 +40,16 @@ pub(super) struct Roll {
     book: Book,
     key: SignKey,
     witnesses: BTreeMap<RelayId, Witness>,
+    /// Those that the book has recorded. Relays may have come and gone while it lay on an old disk.
+    recorded: BTreeSet<RelayId>,
     callers: BTreeMap<ConnectionId, RelayId>,
     round: u64,
 }
 
 impl Roll {
-    pub fn new(book: Book, key: SignKey) -> Self {
-        Self { book, key, witnesses: BTreeMap::new(), callers: BTreeMap::new(), round: 1 }
+    pub fn new(book: Book, key: SignKey) -> Result<Self, BookError> {
+        let (recorded, witnesses, callers) = (book.witnesses()?, BTreeMap::new(), BTreeMap::new());
+        Ok(Self { book, key, witnesses, recorded, callers, round: 1 })
     }
 
     pub fn set_relays(&mut self, relays: &[RelayId]) {
@@ -60,16 +63,40 @@ impl Roll {
 
     pub fn ask(&mut self, need: Need) -> Result<Question, BookError> {
         self.round += 1;
-        Ok(Question { need, round: self.round, count: self.book.change_count()? })
+        Ok(Question { need, round: self.round, count: self.book.checkpoints_count()? })
     }
 
     pub fn has_answer(&self, Question { need, round, count }: Question) -> bool {
         let (all, heard) =
             (self.witnesses.len(), self.witnesses.values().filter(|it| it.answered >= round));
         match need {
-            Need::Latest => all > 0 && 2 * heard.count() >= all,
+            Need::Latest => all > 0 && all - heard.count() <= self.most_silent(),
             Need::Stored => 2 * heard.filter(|it| it.holds(count)).count() > all,
         }
+    }
+
+    /// Of any majority since the record, more than this many are still witnesses.
+    fn most_silent(&self) -> usize {
+        let ended = self.recorded.iter().filter(|it| !self.witnesses.contains_key(it)).count();
+        let then =
+            if self.recorded.is_empty() { self.witnesses.len() } else { self.recorded.len() };
+        (then / 2).saturating_sub(ended)
+    }
+
+    /// The present relays take over once the recorded ones have vouched, and most hold the checkpoint.
+    fn record_witnesses(&mut self) -> Result<(), BookError> {
+        if self.witnesses.keys().eq(&self.recorded) {
+            return Ok(());
+        }
+        let count = self.book.checkpoints_count()?;
+        let is_met = |need| self.has_answer(Question { need, round: 1, count });
+        if is_met(Need::Latest) && is_met(Need::Stored) {
+            self.recorded = self.witnesses.keys().copied().collect();
+            if let Err(error) = self.book.set_witnesses(&self.recorded) {
+                tracing::warn!(%error, "the book cannot record its witnesses");
+            }
+        }
+        Ok(())
     }
 
     pub fn on_dialled(&mut self, connection: ConnectionId, relay: RelayId) {
@@ -124,7 +151,8 @@ impl Roll {
 
     /// The frames that are due. Call it often, as other connections change the book too.
     pub fn take_frames(&mut self) -> Result<Vec<(ConnectionId, Vec<u8>)>, BookError> {
-        let (round, count) = (self.round, self.book.change_count()?);
+        self.record_witnesses()?;
+        let (round, count) = (self.round, self.book.checkpoints_count()?);
         let is_due = |it: &&mut Witness| {
             it.connection.is_some()
                 && it.asked.is_none()

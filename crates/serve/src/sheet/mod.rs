@@ -112,7 +112,8 @@ fn find_heading(text: &str) -> Result<(Heading, u8, impl Iterator<Item = Cells<'
     let mut above = table(text, delimiter).take_while(|it| it.number() < row.number());
     if let Some(stray) = above.find(|it| it.may_pay(heading.invoice, heading.amount)) {
         return Err(unclear(format!(
-            "stands below row {}, which looks like a payment. Move the heading above all payments",
+            "stands below row {}, which looks like a payment. Move the heading above all payments, or \
+             delete that row if it is a title",
             stray.number()
         )));
     }

@@ -48,9 +48,16 @@ impl Cells<'_> {
             && !has_digits(self.get(payee), 5)
     }
 
-    /// Whether it could be a payment under a heading with these columns, even a mistyped one.
+    /// Whether it could be a payment under a heading with these columns, even if its cells have slipped.
     pub fn may_pay(&self, payee: usize, amount: usize) -> bool {
-        has_digits(self.get(payee), 5) && !self.get(amount).is_empty()
+        self.filled.iter().enumerate().any(|(at, cell)| {
+            let number = cell.split(char::is_alphabetic).next().unwrap_or_default();
+            let figure = self.get((at + amount).checked_sub(payee));
+            has_digits(number, if at == payee { 5 } else { 9 })
+                && figure.contains(char::is_numeric)
+                && !is_date(number)
+                && !is_date(figure)
+        })
     }
 
     pub fn has_invoice(&self) -> bool {
@@ -78,6 +85,12 @@ impl Cells<'_> {
 
 fn is_total(cell: &str) -> bool {
     matches!(words(cell).join(" ").as_str(), "total" | "totals" | "grand total" | "sum")
+}
+
+fn is_date(cell: &str) -> bool {
+    let groups = cell.split(|it: char| !it.is_numeric()).map(|it| it.chars().count());
+    let lengths = Vec::from_iter(groups.filter(|&it| it > 0));
+    matches!(lengths[..], [4, 1..=2, 1..=2] | [1..=2, 1..=2, 4])
 }
 
 fn has_digits(cell: &str, least: usize) -> bool {

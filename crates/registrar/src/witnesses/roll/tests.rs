@@ -14,13 +14,17 @@ fn roll_of(relays: u16) -> (TempDir, Roll) {
     let dir = tempfile::tempdir().unwrap();
     let config = Config::new(VerifyKey([1; 32]), "a:1", dialling_of("KE").unwrap());
     Book::create(dir.path(), config.clone()).unwrap();
-    let mut roll = Roll::new(Book::open(dir.path(), config).unwrap(), key());
-    roll.set_relays(&Vec::from_iter((0..relays).map(RelayId)));
-    for it in 0..relays {
+    let mut roll = Roll::new(Book::open(dir.path(), config).unwrap(), key()).unwrap();
+    link(&mut roll, 0..relays);
+    (dir, roll)
+}
+
+fn link(roll: &mut Roll, relays: std::ops::Range<u16>) {
+    roll.set_relays(&Vec::from_iter(relays.clone().map(RelayId)));
+    for it in relays {
         roll.on_dialled(ConnectionId(it.into()), RelayId(it));
         assert!(roll.on_frame(ConnectionId(it.into()), &[]).unwrap());
     }
-    (dir, roll)
 }
 
 fn answer(roll: &mut Roll, relay: u64, held: Option<Checkpoint>) -> Result<bool, BookError> {
@@ -73,4 +77,25 @@ fn a_relay_cannot_make_the_book_look_old() {
     let invented = Checkpoint::new(&Secret([8; 32]).identity_key(), 1000, [9; 16]);
     assert!(!answer(&mut roll, 0, Some(invented)).unwrap());
     assert!(!roll.has_answer(question) && roll.book.check_mark().is_ok());
+}
+
+#[test]
+fn relays_that_have_come_or_gone_meanwhile_do_not_outvote_one_that_may_know_more() {
+    for (before, after) in [(1, 3), (3, 2)] {
+        let (_dir, mut roll) = roll_of(before);
+        let latest = change(&mut roll);
+        (0..before).for_each(|it| _ = answer(&mut roll, it.into(), Some(latest.clone())).unwrap());
+        roll.take_frames().unwrap();
+        let mut roll = Roll::new(roll.book, key()).unwrap();
+        link(&mut roll, 0..after);
+        let question = roll.ask(Need::Latest).unwrap();
+        for relay in (0..after).rev() {
+            roll.take_frames().unwrap();
+            assert!(!roll.has_answer(question), "{before} to {after}");
+            answer(&mut roll, relay.into(), Some(latest.clone())).unwrap();
+        }
+        assert!(roll.has_answer(question));
+        roll.take_frames().unwrap();
+        assert_eq!(roll.book.witnesses().unwrap().len(), usize::from(after));
+    }
 }

@@ -116,11 +116,24 @@ fn every_faulty_row_is_named() {
 #[test]
 fn a_row_above_the_heading_is_a_title_only_if_it_could_be_no_payment() {
     let below = "name,phone,amount (KES)\nZoe,0712345679,50\n";
-    for above in ["Amina,0712345678,50", "Wages\nAmina,523456,KES 50", "Amina,2.54712E+11,n/a"] {
+    for above in [
+        "Amina,0712345678,50",
+        "Wages\nAmina,523456,KES 50",
+        "Amina,2.54712E+11,50",
+        "Otieno, Amina,0712345670,50",
+        "Amina,0712345670 (safaricom line),50",
+    ] {
         let refusal = numbers(&format!("{above}\n{below}")).unwrap_err().to_string();
         assert!(refusal.contains("Move the heading above all payments"), "{above}: {refusal}");
     }
-    for title in ["Wages,week,42", "Tel,0712345678", "0712345678,,2027"] {
+    for title in [
+        "Wages,week,42",
+        "Tel,0712345678",
+        "0712345678,,2027",
+        "Payroll,2027-01-31,week 5",
+        "Period,01/01/2027,31/01/2027",
+        "Acme,PO Box 30197-00100,Nairobi",
+    ] {
         assert_eq!(numbers(&format!("{title}\n{below}")).unwrap(), ["0712345679"], "{title}");
     }
 }
