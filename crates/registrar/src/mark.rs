@@ -14,7 +14,7 @@ use tallyfern_wire::birth::Birth;
 use tallyfern_wire::codec;
 
 use crate::book::invalid;
-use crate::{Book, BookError, history, main_file};
+use crate::{Book, BookError, history, main_file, seats};
 
 const PREFIX: &str = "mark-";
 
@@ -115,7 +115,8 @@ impl Book {
             Backup::HasEveryChange => {}
             // The relays name their wallets again to a new key.
             Backup::MayLackChanges => {
-                book.execute_batch("DELETE FROM seats; DELETE FROM witnesses")?
+                seats::forget_all(&book)?;
+                book.execute("DELETE FROM witnesses", [])?;
             }
         }
         let mark = tempfile::NamedTempFile::new_in(&self.folder)?;
