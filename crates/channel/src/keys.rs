@@ -55,7 +55,12 @@ impl ChannelKeys {
 
     /// Whether `secret` is this side's for `state`, which may be any number.
     pub fn revokes(&self, state: StateNumber, secret: &RevocationSecret) -> bool {
-        self.has_seed() && state <= LAST_STATE && self.revocation_secret(state) == *secret
+        self.secret_of(state).as_ref() == Some(secret)
+    }
+
+    /// This side's for `state`, which may be any number.
+    pub fn secret_of(&self, state: StateNumber) -> Option<RevocationSecret> {
+        (self.has_seed() && state <= LAST_STATE).then(|| self.revocation_secret(state))
     }
 
     pub(crate) fn first_hashes(&self) -> [RevocationHash; 2] {

@@ -144,6 +144,11 @@ pub(crate) const LOST_RECORDS_BLOCKS: Height = MAX_EXPIRY_BLOCKS;
 pub(crate) const SHUNNED_BACKLOG_MS: u64 = 300;
 /// A phone's request is late after this, and makes way for its later ones. Its answers still count.
 pub(crate) const TOWER_REQUEST_MS: u64 = 3000;
+/// A phone's own page usually follows its revocation sooner, and spares the towers a bulletin. The
+/// second is for a busy relay, whose phones' pages are late, and whose towers have enough to do.
+pub(crate) const BULLETIN_WAIT_MS: (u64, u64) = (2000, 10_000);
+/// The first and the longest pause between tries.
+pub(crate) const BULLETIN_RETRY_MS: (u64, u64) = (2000, 60_000);
 /// On a busy relay, what no payee waits for goes to a tower no sooner than this after the last frame.
 pub(crate) const TOWER_GAP_MS: u64 = 100;
 /// A server that owes an answer for this long does not work. Even in a storm it takes far less.

@@ -69,7 +69,21 @@ impl Directory {
         self.group_ids().filter(|&group| self.is_serving(group))
     }
 
-    /// The serving groups, in the order in which a channel tries them.
+    /// How often a group has been opened, retired or removed.
+    pub fn regroupings(&self) -> u32 {
+        self.group_changes.iter().filter(|it| it.to != GroupStatus::Joining).count() as u32
+    }
+
+    /// Those that may have records and pages.
+    pub fn keeping_groups(&self) -> impl Iterator<Item = GroupId> {
+        let keeps = |&it: &GroupId| {
+            matches!(self.group_status(it), GroupStatus::Serving | GroupStatus::Retiring)
+        };
+        self.group_ids().filter(keeps)
+    }
+
+    /// The serving groups, in the order in which a channel tries them. It says where new records go,
+    /// and not where earlier ones are.
     ///
     /// An added group takes a random place and moves no other, so a relay gains few new choices by
     /// showing a phone one directory or another (R14).

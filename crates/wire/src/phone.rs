@@ -8,7 +8,7 @@ pub use self::promise::{Promise, Promised};
 use crate::backup::{BackupStart, Bookmark, Generation, Receipt};
 use crate::channel::{HoldWaivers, Open, Presigned, Step};
 use crate::crypto::{DhPublic, Signature, VerifyKey};
-use crate::diary::PageUpload;
+use crate::diary::{PageId, PageUpload};
 use crate::directory::{DirectoryDifference, DirectoryDigests, SignedDirectory};
 use crate::envelope::{Attestation, Challenge, Envelope, GatedReveal};
 use crate::features::Features;
@@ -225,6 +225,8 @@ pub enum ToRelay {
     Together(Vec<PaymentHash>, Extent, Goods),
     /// Signs the early timeout of the published claim lock that begins with this payment.
     WaiveClaim(PaymentHash, Signature),
+    /// Wrapped, ahead of a revocation. No copy from before that has this page, or a later one.
+    NextPage(PageId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -30,7 +30,7 @@ pub fn retire(world: &mut World, group: GroupId) {
     apply(world);
 }
 
-fn remove(world: &mut World, group: GroupId) {
+pub fn remove(world: &mut World, group: GroupId) {
     world.remove_group(group, false).unwrap();
     apply(world);
 }

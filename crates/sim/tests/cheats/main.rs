@@ -29,6 +29,7 @@ mod lost_cover;
 mod lost_records;
 mod moves;
 mod notes;
+mod old_images;
 mod on_payees;
 mod on_payers;
 mod on_records;

@@ -23,7 +23,9 @@ impl ClosesQuery<'_> {
 
     /// A restore reads all pages anyway.
     pub fn needs_towers_word(&self) -> bool {
-        self.diary_calls.overtaking.is_page_taken()
+        let overtaking = &self.diary_calls.overtaking;
+        overtaking.is_page_taken()
+            || (overtaking.is_page_waiting() && !self.diary.writer.is_written())
             || self.channels.homes().any(|home| home.needs_vouching() && !home.is_restored())
     }
 
@@ -31,6 +33,20 @@ impl ClosesQuery<'_> {
     pub fn holds_pages_back(&self) -> bool {
         let overtaking = &self.diary_calls.overtaking;
         overtaking.is_page_taken() || (self.is_home_due() && !overtaking.is_answered())
+    }
+
+    /// A later copy may then have written in any group.
+    pub fn is_regrouped(&self) -> bool {
+        self.channels.home.as_ref().is_some_and(|home| home.cover.is_regrouped(self.directory))
+    }
+
+    /// For a page with no relay to show an old image up. Its group may not be the one where a later
+    /// copy has taken its place, and the file could then no longer tell that page from its own.
+    pub fn must_read_first(&self) -> bool {
+        let is_own = |home: &Home| home.is_exposed() && !home.is_restored() && !home.is_forced;
+        self.channels.home.as_ref().is_some_and(is_own)
+            && self.is_regrouped()
+            && !self.diary_calls.overtaking.is_answered()
     }
 
     /// A restore can follow a commitment only if the diary has its state.

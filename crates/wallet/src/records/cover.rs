@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::groups::GroupStatus;
-use tallyfern_wire::{GroupId, Tag};
+use tallyfern_wire::{GroupId, Tag, upgrade};
 
 /// For one channel. It is stored.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -15,6 +15,9 @@ pub(crate) struct Cover {
     /// How many penalty records a quorum of each group has acknowledged.
     acknowledged: BTreeMap<GroupId, u64>,
     has_gap: bool,
+    /// The directory's, at the channel's last update. The relay took this file for the latest then.
+    #[serde(with = "upgrade::added_since_0_9")]
+    regroupings: u32,
 }
 
 impl Cover {
@@ -41,6 +44,15 @@ impl Cover {
 
     pub fn add(&mut self, group: GroupId, records: usize) {
         *self.acknowledged.entry(group).or_default() += records as u64;
+    }
+
+    pub fn on_update(&mut self, directory: &Directory) {
+        self.regroupings = directory.regroupings();
+    }
+
+    /// If so, a later copy of this file may have gone by another order of the groups than today's.
+    pub fn is_regrouped(&self, directory: &Directory) -> bool {
+        self.regroupings != directory.regroupings()
     }
 
     pub fn note_gap(&mut self) {

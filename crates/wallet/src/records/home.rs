@@ -168,6 +168,11 @@ impl Home {
         is_due && !(self.is_forced || self.is_old)
     }
 
+    /// Only a later copy can have revoked this state, or one after it.
+    pub fn first_unrevoked(&self) -> StateNumber {
+        self.channel.publishable().state.number + u64::from(self.replaced)
+    }
+
     /// A channel that only its relay can close, and has yet to.
     pub fn is_stuck(&self) -> bool {
         (self.is_restored() || self.is_old)

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use tallyfern_wire::diary::PageId;
 use tallyfern_wire::envelope::Finding;
 use tallyfern_wire::tower::Ticket;
 
@@ -14,7 +15,9 @@ const UNFUNDED_BYTES: u64 = 8192;
 #[derive(Default)]
 pub(crate) struct Pages {
     /// The latest requests, and the acknowledgements that each still lacks.
-    awaited: VecDeque<(u32, usize)>,
+    awaited: VecDeque<((u32, PageId), usize)>,
+    /// As the phone has said ahead of its last revocation.
+    next: PageId,
     /// Of the last channel that the relay has offered.
     ticket: Option<Ticket>,
     unfunded_bytes: u64,
@@ -31,15 +34,23 @@ impl Pages {
         own.or(self.ticket).filter(|_| self.unfunded_bytes <= UNFUNDED_BYTES)
     }
 
-    pub fn on_carried(&mut self, number: u32, quorum: usize) {
-        self.awaited.drain(..self.awaited.len().saturating_sub(MAX_REQUESTS - 1));
-        self.awaited.push_back((number, quorum));
+    pub fn next(&self) -> PageId {
+        self.next
     }
 
-    /// If the phone was waiting for it, gives how many acknowledgements the request still lacks.
-    pub fn on_answer(&mut self, number: u32, finding: Finding) -> Option<usize> {
-        let (_, lacks) = self.awaited.iter_mut().find(|it| it.0 == number && it.1 > 0)?;
+    pub fn set_next(&mut self, page: PageId) {
+        self.next = page;
+    }
+
+    pub fn on_carried(&mut self, request: (u32, PageId), quorum: usize) {
+        self.awaited.drain(..self.awaited.len().saturating_sub(MAX_REQUESTS - 1));
+        self.awaited.push_back((request, quorum));
+    }
+
+    /// If the phone was waiting for it, gives the page, and how many acknowledgements it still lacks.
+    pub fn on_answer(&mut self, number: u32, finding: Finding) -> Option<(PageId, usize)> {
+        let ((_, page), lacks) = self.awaited.iter_mut().find(|it| it.0.0 == number && it.1 > 0)?;
         *lacks -= usize::from(finding == Finding::Good);
-        Some(*lacks)
+        Some((*page, *lacks))
     }
 }

@@ -2,6 +2,7 @@
 
 mod allowances;
 mod backlogs;
+mod bulletins;
 mod grants;
 mod lags;
 mod needs;
@@ -19,6 +20,7 @@ use tallyfern_wire::{ConnectionId, GroupId, Height, Preimage, Tag, TowerId, diar
 use self::allowances::Allowances;
 pub(crate) use self::allowances::{Cargo, PaidFrom};
 use self::backlogs::Backlogs;
+use self::bulletins::Bulletins;
 pub(crate) use self::grants::GrantRound;
 use self::grants::Grants;
 use self::lags::Lags;
@@ -41,6 +43,7 @@ pub(crate) struct Towers {
     requests: BTreeMap<(ConnectionId, u32), TowerRequest>,
     allowances: Allowances,
     backlogs: Backlogs,
+    bulletins: Bulletins,
     grants: Grants,
     lags: Lags,
     samples: Samples,
@@ -86,6 +89,7 @@ impl Towers {
             requests: BTreeMap::new(),
             allowances: Allowances::default(),
             backlogs: Backlogs::default(),
+            bulletins: Bulletins::default(),
             grants: Grants::load(state)?,
             lags: Lags::default(),
             samples: Samples::load(state)?,
@@ -102,6 +106,10 @@ impl Towers {
 
     pub fn allowances_mut(&mut self) -> &mut Allowances {
         &mut self.allowances
+    }
+
+    pub fn bulletins_mut(&mut self) -> &mut Bulletins {
+        &mut self.bulletins
     }
 
     pub fn forget_channel(&mut self, tag: &Tag) {

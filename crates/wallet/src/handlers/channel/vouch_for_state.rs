@@ -47,6 +47,10 @@ impl VouchForStateHandler<'_> {
         {
             self.link.say(&ToRelay::HashAhead(state, hash));
         }
+        // R8: unless towers get that page, the relay tells them of the revocation itself.
+        if step.revocation.is_some() {
+            self.link.say(&ToRelay::NextPage(self.diary.writer.next_page()));
+        }
         self.link.say(&ToRelay::Step(Box::new(step)));
     }
 

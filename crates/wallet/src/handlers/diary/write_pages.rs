@@ -118,6 +118,9 @@ impl WritePagesHandler<'_> {
         if !(is_free || short.is_some()) || !self.effects.is_due(self.context, due_ms) {
             return;
         }
+        if session.is_none() && self.closes().must_read_first() {
+            return self.diary_calls.overtaking.ask_before_page(self.context, self.effects);
+        }
         if let Some(page) = short.filter(|it| !self.diary_calls.courier.is_carrying(it)).cloned() {
             let bytes = page.sealed.len();
             self.send_due_page(page, route, session, bytes);

@@ -62,8 +62,7 @@ impl TakeWelcomeHandler<'_> {
     /// Only a copy with the same mark, as from an image of the whole disk, can have given it.
     pub fn on_last_revoked(&mut self, state: StateNumber, secret: RevocationSecret) {
         let is_unrevoked = |home: &Home| {
-            state >= home.channel.publishable().state.number + u64::from(home.replaced)
-                && home.channel.keys().revokes(state, &secret)
+            state >= home.first_unrevoked() && home.channel.keys().revokes(state, &secret)
         };
         if self.channels.home.as_ref().is_some_and(is_unrevoked) {
             self.yield_to_successor().on_later_copy("its relay has a later state");

@@ -415,9 +415,15 @@ impl Channels {
     }
 
     /// The towers are owed a record of the state that an update has revoked.
-    pub fn on_revoked(&mut self, revoked: &State, secret: &RevocationSecret) {
+    pub fn on_revoked(
+        &mut self,
+        revoked: &State,
+        secret: &RevocationSecret,
+        directory: &Directory,
+    ) {
         let home = self.edit_home();
         home.owe_penalty(revoked, secret);
+        home.cover.on_update(directory);
         home.uncovered.extend((!revoked.locks.is_empty()).then(|| revoked.clone()));
         home.claims = Claims::Untouched;
     }

@@ -102,6 +102,10 @@ impl Writer {
         self.next.volume
     }
 
+    pub fn next_page(&self) -> PageId {
+        self.next
+    }
+
     pub fn ticket(&self) -> Option<Ticket> {
         self.ticket
     }

@@ -1,5 +1,6 @@
 //! Carrying phones' questions and envelopes to their towers, and opening gated reveals.
 
+mod bulletins;
 mod pages;
 
 use tallyfern_channel::{Violation, require};
@@ -214,7 +215,10 @@ impl CarryToTowersHandler<'_> {
     pub fn on_tower_answer(&mut self, tower: TowerId, answer: FromTower) {
         let asker = ConnectionId(answer.request.session & !pages::PAGE_SESSION);
         self.gauges.stopwatches_mut().on_tower_answer((asker, answer.request), self.context.now_ms);
-        if self.on_page_answer(answer.request, tower, answer.attestation) {
+        let is_good = answer.attestation.finding == Finding::Good;
+        if self.towers.bulletins_mut().on_answer(answer.request, is_good)
+            || self.on_page_answer(answer.request, tower, answer.attestation)
+        {
             return;
         }
         let emptied = self.rollback.groups_emptied();

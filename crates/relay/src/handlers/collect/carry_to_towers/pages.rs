@@ -37,12 +37,13 @@ impl CarryToTowersHandler<'_> {
         };
         let request = RequestId { session: connection.0 | PAGE_SESSION, number };
         self.time_upload(connection, request, group);
+        let page = upload.page.id;
         let write = DiaryRequest::Write { request, ticket, is_earned, upload };
         let (message, haste) = (ToTower::Diary(Box::new(write)), self.haste_of_keeping());
         for tower in directory.group(group) {
             self.towers.tell(tower.id, &message, haste);
         }
-        self.sessions[&connection].pages_mut().on_carried(number, directory.quorum(group));
+        self.sessions[&connection].pages_mut().on_carried((number, page), directory.quorum(group));
         Ok(())
     }
 
@@ -79,9 +80,13 @@ impl CarryToTowersHandler<'_> {
         }
         let connection = ConnectionId(session & !PAGE_SESSION);
         if let Some(session) = self.sessions.get_mut(&connection)
-            && let Some(lacking) = session.pages_mut().on_answer(number, attestation.finding)
+            && let Some((page, lacking)) =
+                session.pages_mut().on_answer(number, attestation.finding)
         {
             session.pass_on(&ToPhone::PageAttestation { request: number, tower, attestation });
+            if let Some(tag) = session.tag().filter(|_| lacking == 0) {
+                self.towers.bulletins_mut().on_page_stored(&tag, page);
+            }
             if lacking == 0 || attestation.finding != Finding::Good {
                 self.sessions.touch(connection);
             }

@@ -1,13 +1,18 @@
 //! Asking towers, before a close, whether a later copy of this file has written (R8).
 
-use tallyfern_wire::diary::{Excerpt, PageId, PageSet, Wanted};
+use std::collections::BTreeSet;
+
+use tallyfern_wire::bulletin::{self, BulletinKey};
+use tallyfern_wire::diary::{DiaryRequest, Excerpt, PageId, PageSet, Wanted, reading_digest};
 use tallyfern_wire::directory::{Directory, TowerEntry};
+use tallyfern_wire::tower::ToTower;
 use tallyfern_wire::{GroupId, codec};
 
 use crate::borrows::ReadPagesHandler;
 use crate::io::{LinkId, Output};
 use crate::parts::diary::overtaking::Overtaking;
 use crate::parts::diary::reader::Stage;
+use crate::records::home::Home;
 
 impl ReadPagesHandler<'_> {
     pub fn ask_for_later_pages(&mut self) {
@@ -17,7 +22,7 @@ impl ReadPagesHandler<'_> {
             return;
         }
         if !self.diary_calls.overtaking.is_answered() {
-            self.ask_both_groups();
+            self.ask_groups();
         }
         let overtaking = &self.diary_calls.overtaking;
         if overtaking.is_answered() && !overtaking.is_vouched() && !self.closes().awaits_page() {
@@ -26,15 +31,22 @@ impl ReadPagesHandler<'_> {
         }
     }
 
-    /// A relay can steer a later copy's next page to either, and no further (R14).
-    fn both_groups(&mut self, directory: &Directory) -> Vec<GroupId> {
+    /// All that may have a later copy's next page, or its relay's bulletin. Under one directory that is
+    /// two groups for each, as a relay can steer a page no further (R14).
+    fn groups_to_ask(&mut self, directory: &Directory) -> BTreeSet<GroupId> {
+        if self.closes().is_regrouped() {
+            return directory.keeping_groups().collect();
+        }
         let order = self.diary_calls.keys(&self.settings.seed).group_order(directory);
-        self.diary.writer.groups_in_turn(order).into_iter().take(2).collect()
+        let for_page = self.diary.writer.groups_in_turn(order).into_iter().take(2);
+        let order = self.channels.home.as_ref().map(|it| directory.group_order(&it.ticket.tag));
+        for_page.chain(order.into_iter().flatten().take(2)).collect()
     }
 
-    fn ask_both_groups(&mut self) {
+    fn ask_groups(&mut self) {
         let directory = self.directory.clone();
-        let groups = self.both_groups(&directory);
+        let groups = self.groups_to_ask(&directory);
+        self.diary_calls.overtaking.follow_groups(&directory);
         self.diary_calls.overtaking.calls.end_overdue(self.context, self.effects);
         let overtaking = &self.diary_calls.overtaking;
         if groups.iter().all(|&group| overtaking.rules_out(group, &directory))
@@ -51,6 +63,7 @@ impl ReadPagesHandler<'_> {
             if self.diary_calls.overtaking.calls.may_call(tower.id, self.context, self.effects) {
                 let link = self.dial_for_diary(tower);
                 self.diary_calls.overtaking.calls.on_dial(link, tower.id, tower.link_key, now_ms);
+                self.ask_for_bulletin(link, tower);
                 self.ask_from((link, tower), self.diary.writer.first_unstored(), 0);
             }
         }
@@ -60,6 +73,35 @@ impl ReadPagesHandler<'_> {
             let most_bytes = calls.portion_bytes();
             self.ask_from((link, tower), from, most_bytes);
         }
+    }
+
+    /// Only the first that is wanted. An honest relay leaves no other, and a dishonest one need leave none.
+    fn ask_for_bulletin(&mut self, link: LinkId, tower: &TowerEntry) {
+        let Some(home) = &self.channels.home else { return };
+        let Some(key) = home.channel.keys().secret_of(0).map(|it| BulletinKey::new(&it)) else {
+            return;
+        };
+        let (diary, proof) =
+            (key.diary().name(), key.diary().sign(reading_digest(&tower.link_key)));
+        let wanted = Wanted::new(bulletin::place_of(home.first_unrevoked()), &PageSet::default());
+        let read = DiaryRequest::Read { diary, proof, wanted, most_bytes: 1 };
+        let bytes = codec::encode(&ToTower::Diary(Box::new(read)));
+        self.effects.output(Output::Send { link, bytes });
+        self.diary_calls.overtaking.await_bulletin(link);
+    }
+
+    /// `None` unless the call goes on.
+    fn judge_bulletin(&mut self, bytes: &[u8]) -> Option<()> {
+        let Excerpt { pages, .. } = codec::decode_padded(bytes).ok()?;
+        let is_proof = |(page, home): (_, &Home)| {
+            bulletin::revoked_state(page, |state| home.channel.keys().secret_of(state))
+                >= Some(home.first_unrevoked())
+        };
+        if pages.first().zip(self.channels.home.as_ref()).is_some_and(is_proof) {
+            self.yield_to_successor().on_later_copy("its towers know of a later state");
+            return None;
+        }
+        Some(())
     }
 
     fn ask_from(&mut self, call: (LinkId, &TowerEntry), from: PageId, most_bytes: u32) {
@@ -89,7 +131,11 @@ impl ReadPagesHandler<'_> {
             }
             return;
         }
-        let next = codec::decode_padded(bytes).ok().and_then(|it| self.judge_excerpt(stage, it));
+        let next = match self.diary_calls.overtaking.take_bulletin(link) {
+            true if self.judge_bulletin(bytes).is_some() => return,
+            true => None,
+            false => codec::decode_padded(bytes).ok().and_then(|it| self.judge_excerpt(stage, it)),
+        };
         let overtaking = &mut self.diary_calls.overtaking;
         match next {
             Some(next) => overtaking.calls.on_excerpt(link, next, now_ms),

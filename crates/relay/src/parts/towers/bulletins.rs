@@ -1,0 +1,84 @@
+//! The channels whose last revocation no tower may know of. Each is owed a bulletin (R8).
+
+use std::collections::BTreeMap;
+
+use tallyfern_wire::Tag;
+use tallyfern_wire::diary::PageId;
+use tallyfern_wire::tower::RequestId;
+
+use crate::timing::BULLETIN_RETRY_MS;
+
+/// Marks a bulletin's request on the towers' links, where no session's number is so high.
+const SESSION: u64 = 1 << 61;
+
+/// At most one for each channel.
+#[derive(Default)]
+pub(crate) struct Bulletins {
+    owed: BTreeMap<Tag, Owed>,
+    /// The last try of each, with the acknowledgements that it lacks.
+    tries: BTreeMap<u32, (Tag, usize)>,
+    last_number: u32,
+}
+
+struct Owed {
+    /// No copy from before the revocation has this page or a later one, so any of those will do.
+    proving_page: PageId,
+    due_ms: u64,
+    tries: u32,
+    number: Option<u32>,
+}
+
+impl Bulletins {
+    /// Gives when the bulletin is due. Further revocations do not put that off.
+    pub fn on_revoked(&mut self, tag: Tag, proving_page: PageId, due_ms: u64) -> u64 {
+        let due_ms = self.forget(&tag).map_or(due_ms, |earlier_ms| earlier_ms.min(due_ms));
+        self.owed.insert(tag, Owed { proving_page, due_ms, tries: 0, number: None });
+        due_ms
+    }
+
+    pub fn on_page_stored(&mut self, tag: &Tag, page: PageId) {
+        if self.owed.get(tag).is_some_and(|it| page >= it.proving_page) {
+            self.forget(tag);
+        }
+    }
+
+    /// Gives when it was due.
+    pub fn forget(&mut self, tag: &Tag) -> Option<u64> {
+        let owed = self.owed.remove(tag)?;
+        owed.number.and_then(|it| self.tries.remove(&it));
+        Some(owed.due_ms)
+    }
+
+    /// If a try is due, gives how many have gone before it, and when the next is due.
+    pub fn begin_try(&mut self, tag: &Tag, now_ms: u64) -> Option<(u32, u64)> {
+        let owed = self.owed.get_mut(tag).filter(|it| it.due_ms <= now_ms)?;
+        let (least_ms, most_ms) = BULLETIN_RETRY_MS;
+        owed.number.take().and_then(|it| self.tries.remove(&it));
+        owed.due_ms = now_ms + (least_ms << owed.tries.min(16)).min(most_ms);
+        owed.tries += 1;
+        Some((owed.tries - 1, owed.due_ms))
+    }
+
+    /// For the try that has begun.
+    pub fn new_request(&mut self, tag: Tag, quorum: usize) -> RequestId {
+        self.last_number = self.last_number.wrapping_add(1);
+        let number = self.last_number;
+        self.owed.get_mut(&tag).expect("its try has begun").number = Some(number);
+        self.tries.insert(number, (tag, quorum));
+        RequestId { session: SESSION, number }
+    }
+
+    /// Tells whether the answer is about a bulletin.
+    pub fn on_answer(&mut self, RequestId { session, number }: RequestId, is_good: bool) -> bool {
+        if session == SESSION
+            && is_good
+            && let Some((tag, lacks)) = self.tries.get_mut(&number)
+        {
+            *lacks = lacks.saturating_sub(1);
+            if let (tag, 0) = (*tag, *lacks) {
+                self.forget(&tag);
+            }
+        }
+        session == SESSION
+    }
+}
