@@ -167,6 +167,8 @@ pub(crate) const ALL_SILENT_MS: u64 = 1500;
 pub(crate) const READ_BACKOFF: Backoff = Backoff::between(1000, 64_000);
 /// A portion that comes within this time is followed by one of twice its size.
 pub(crate) const QUICK_READ_MS: u64 = 2500;
+/// A phone that stays online asks each group that has its records this often.
+pub(crate) const RECOUNT_MS: u64 = 3_600_000;
 /// A tower closes the link of a phone that asks 64 times in a second.
 pub(crate) const GAP_MS: u64 = 20;
 /// What earlier pages have already is told over many spells, so that it holds no sync up for long.

@@ -88,6 +88,27 @@ impl Directory {
     /// An added group takes a random place and moves no other, so a relay gains few new choices by
     /// showing a phone one directory or another (R14).
     pub fn group_order(&self, tag: &Tag) -> Vec<GroupId> {
+        self.order_after(&self.group_changes, tag)
+    }
+
+    /// The group that has what `group` has stored under `tag`. A group that is removed has handed
+    /// that to the home of that time, and one that is opened later copies nothing.
+    pub fn keeper(&self, mut group: GroupId, tag: &Tag) -> GroupId {
+        for (at, change) in self.group_changes.iter().enumerate() {
+            if change.group == group && change.to.is_retired() {
+                group = self.order_after(&self.group_changes[..at], tag)[0];
+            }
+        }
+        group
+    }
+
+    /// `changes` are the first of this directory's.
+    fn order_after(&self, changes: &[GroupChange], tag: &Tag) -> Vec<GroupId> {
+        let has_joined = |group: GroupId| {
+            group.0 < self.founding_groups() || changes.iter().any(|it| it.group == group)
+        };
+        let is_serving =
+            |group| has_joined(group) && GroupStatus::of(group, changes) == GroupStatus::Serving;
         let (first_added, draw) = (self.founding_groups(), |group: &GroupId| {
             let hash = digest("group", &[&tag.0, &group.0.to_le_bytes()]);
             u32::from_le_bytes(*hash.first_chunk().expect("a hash is longer"))
@@ -95,13 +116,13 @@ impl Directory {
         let mut order = Vec::from_iter((0..first_added).map(GroupId));
         order.rotate_left(usize::from(u16::from_le_bytes([tag.0[0], tag.0[1]]) % first_added));
         // Otherwise the next group would get all of its channels.
-        if !self.is_serving(order[0]) {
+        if !is_serving(order[0]) {
             order[1..].sort_by_cached_key(draw);
         }
         for group in self.group_ids().skip(first_added.into()) {
             order.insert(draw(&group) as usize % (order.len() + 1), group);
         }
-        order.retain(|&group| self.is_serving(group));
+        order.retain(|&group| is_serving(group));
         order
     }
 
@@ -238,6 +259,21 @@ mod tests {
             let even = TAGS / pair[1].serving_groups().count() as u32;
             let is_even = |group: GroupId| even.abs_diff(shares[usize::from(group.0)]) < even / 10;
             assert!(pair[1].serving_groups().all(is_even), "{shares:?}");
+        }
+    }
+
+    #[test]
+    fn records_stay_with_the_home_that_copied_them_whatever_is_opened_later() {
+        let gone = Retired { kept_ppm: 0 };
+        let changes =
+            [(0, Retiring), (0, gone), (3, Joining), (3, Serving), (1, Retiring), (1, gone)];
+        let [first, grown, last] =
+            [directory(3, &changes[..2]), directory(4, &changes[..4]), directory(4, &changes)];
+        for tag in tags() {
+            let heir = first.home_group(&tag);
+            assert_eq!(grown.keeper(GroupId(0), &tag), heir);
+            let next = if heir == GroupId(1) { last.home_group(&tag) } else { heir };
+            assert_eq!(last.keeper(GroupId(0), &tag), next);
         }
     }
 

@@ -38,6 +38,7 @@ mod own_breaches;
 mod phones;
 mod published_locks;
 mod quotas;
+mod regrouped;
 mod relay_closes;
 mod repeats;
 mod restored_claims;

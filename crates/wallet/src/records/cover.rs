@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::directory::Directory;
-use tallyfern_wire::groups::GroupStatus;
 use tallyfern_wire::{GroupId, Tag, upgrade};
 
 /// For one channel. It is stored.
@@ -25,21 +24,18 @@ impl Cover {
         self.has_gap
     }
 
-    /// The channel's home group must also have what removed groups had. After a removal by force it
-    /// may not.
-    pub fn expected_at(&self, group: GroupId, directory: &Directory, tag: &Tag) -> u64 {
-        let is_there = |&it: &GroupId| {
-            it == group || is_removed(it, directory) && directory.home_group(tag) == group
-        };
-        self.acknowledged.iter().filter(|(it, _)| is_there(it)).map(|(_, records)| records).sum()
+    /// How many records each group must have, with those of removed groups. After a removal by force
+    /// it may not.
+    pub fn expected(&self, directory: &Directory, tag: &Tag) -> BTreeMap<GroupId, u64> {
+        let mut expected = BTreeMap::new();
+        for (&group, records) in &self.acknowledged {
+            *expected.entry(directory.keeper(group, tag)).or_default() += records;
+        }
+        expected
     }
 
-    /// Copies stay where they are, though a group that is added later may become the home.
-    pub fn pass_on(&mut self, directory: &Directory, tag: &Tag) {
-        let removed = self.acknowledged.extract_if(.., |&it, _| is_removed(it, directory));
-        for (_, records) in Vec::from_iter(removed) {
-            *self.acknowledged.entry(directory.home_group(tag)).or_default() += records;
-        }
+    pub fn expected_at(&self, group: GroupId, directory: &Directory, tag: &Tag) -> u64 {
+        self.expected(directory, tag).remove(&group).unwrap_or(0)
     }
 
     pub fn add(&mut self, group: GroupId, records: usize) {
@@ -58,8 +54,4 @@ impl Cover {
     pub fn note_gap(&mut self) {
         self.has_gap = true;
     }
-}
-
-fn is_removed(group: GroupId, directory: &Directory) -> bool {
-    matches!(directory.group_status(group), GroupStatus::Retired { .. })
 }

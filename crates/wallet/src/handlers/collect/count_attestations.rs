@@ -53,7 +53,7 @@ impl CountAttestationsHandler<'_> {
 
     pub fn on_attestation(&mut self, number: u32, tower: TowerId, attestation: &Attestation) {
         let Some(sent) = self.towers.requests.sent(number) else {
-            return;
+            return self.on_recounted(number, tower, attestation);
         };
         if !self.is_genuine(tower, sent.group, &sent.subject, attestation) {
             return;
@@ -79,6 +79,7 @@ impl CountAttestationsHandler<'_> {
         }
         match progress {
             Progress::Quorum { towers, heights, is_short } => {
+                self.towers.recounts.note_asked(sent.group, sent.penalties, sent.at_ms);
                 if is_short {
                     self.on_records_lost(sent.group, towers.len());
                 }
@@ -96,6 +97,16 @@ impl CountAttestationsHandler<'_> {
         }
         if matches!(answer.finding, Finding::Spent | Finding::Taken) {
             self.suspect_close().suspect_close();
+        }
+    }
+
+    fn on_recounted(&mut self, number: u32, tower: TowerId, answer: &Attestation) {
+        let Some((group, subject)) = self.towers.recounts.asked(number) else { return };
+        let quorum = self.directory.quorum(group);
+        if self.is_genuine(tower, group, &subject, answer)
+            && self.towers.recounts.is_short_with((tower, answer), quorum)
+        {
+            self.on_records_lost(group, quorum);
         }
     }
 
@@ -132,7 +143,7 @@ impl CountAttestationsHandler<'_> {
         heights.inspect(|&heights| self.towers.height.take(heights, sent.at_ms, now_ms));
         self.towers.on_quorum(sent.route, errand.is_upload());
         if let Some((first, last)) = errand.penalties {
-            self.channels.on_covered(sent.group, last, &self.directory);
+            self.channels.on_covered(sent.group, last);
             for state in first..=last {
                 towers
                     .iter()

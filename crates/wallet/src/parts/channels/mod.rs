@@ -464,10 +464,9 @@ impl Channels {
     }
 
     /// A quorum of `group` has the penalty records up to `last`.
-    pub fn on_covered(&mut self, group: GroupId, last: StateNumber, directory: &Directory) {
+    pub fn on_covered(&mut self, group: GroupId, last: StateNumber) {
         let home = self.edit_home();
         let covered: Vec<_> = home.owed.extract_if(.., |it| it.state <= last).collect();
-        home.cover.pass_on(directory, &home.ticket.tag);
         home.cover.add(group, covered.len());
         home.uncovered.retain(|state| state.number > last);
         home.covered_hash = home.covered_hash.then_all(&home.ticket.tag, &covered);

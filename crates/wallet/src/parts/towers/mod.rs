@@ -5,6 +5,7 @@ pub(crate) mod closed_claims;
 pub(crate) mod direct;
 pub(crate) mod heights;
 pub(crate) mod keys;
+mod recounts;
 pub(crate) mod requests;
 pub(crate) mod route;
 pub(crate) mod silences;
@@ -18,18 +19,10 @@ use crate::parts::towers::asking::Asking;
 use crate::parts::towers::direct::Direct;
 use crate::parts::towers::heights::KnownHeight;
 use crate::parts::towers::keys::Keys;
+use crate::parts::towers::recounts::Recounts;
 use crate::parts::towers::requests::{Errand, Requests, Sent, Wait};
 use crate::parts::towers::route::{Route, Routing};
 use crate::records::status::Refusal;
-
-/// One more question after a change of groups, as earlier answers were held to the old ones' records.
-#[derive(Default)]
-enum Recount {
-    #[default]
-    Needless,
-    Due,
-    Asked(u32),
-}
 
 /// For one channel and one spell of coverage.
 #[derive(Default)]
@@ -40,13 +33,13 @@ pub(crate) struct Towers {
     pub height: KnownHeight,
     pub keys: Keys,
     pub direct: Direct,
+    pub recounts: Recounts,
     /// The last state whose claim record a group has called late.
     late_claim: Option<StateNumber>,
     /// What the relay has just said that it cannot carry.
     turned_down: Option<(GroupId, Errand)>,
     /// Why a group last ruled a quorum out, until one has done what it refused.
     refusal: Option<Refusal>,
-    recount: Recount,
 }
 
 impl Towers {
@@ -79,21 +72,18 @@ impl Towers {
     pub fn on_regrouping(&mut self) {
         self.routing.start_over();
         self.asking = Asking::default();
-        self.recount = Recount::Due;
     }
 
-    pub fn is_recount_due(&self) -> bool {
-        matches!(self.recount, Recount::Due)
-    }
-
-    pub fn on_question(&mut self, number: u32) {
-        if self.is_recount_due() {
-            self.recount = Recount::Asked(number);
+    /// Gives its number.
+    pub fn add_request(&mut self, sent: Sent, wait: Wait) -> u32 {
+        if wait != Wait::InReserve {
+            self.recounts.note_asked(sent.group, sent.penalties, sent.at_ms);
         }
+        self.requests.add(sent, wait)
     }
 
     pub fn awaits_recount(&self) -> bool {
-        matches!(self.recount, Recount::Asked(number) if self.requests.is_awaited(number))
+        self.recounts.awaited().is_some()
     }
 
     /// Keys and answers belong to one channel.
@@ -114,6 +104,7 @@ impl Towers {
 
     /// It saves the phone a wait that the relay could have made it sit through, and does no more.
     pub fn on_group_unreached(&mut self, number: u32, context: &Context) {
+        self.recounts.give_up(number);
         let requests = &mut self.requests;
         if let Some(sent) = requests.sent(number).filter(|sent| !sent.route.is_direct()) {
             self.turned_down = Some((sent.group, sent.errand));

@@ -1,5 +1,6 @@
 //! Getting the height from towers, and the phone's records onto them.
 
+mod recounting;
 mod sending;
 
 use tallyfern_wire::GroupId;
@@ -36,6 +37,7 @@ impl ConsultTowersHandler<'_> {
         self.follow_route();
         self.copy_claim_to_relay();
         self.copy_penalties_to_relay();
+        self.recount_records();
     }
 
     /// A claim record that has gone directly takes the relay too, which is one round trip in place
@@ -70,8 +72,7 @@ impl ConsultTowersHandler<'_> {
             errand.claim.is_some() || !self.channels.home().channel.state().claims.is_empty();
         self.read_chain_if_unheard(is_claiming);
         self.recheck_silences();
-        let is_urgent =
-            is_upload || self.payments().offer_awaits_height() || self.towers.is_recount_due();
+        let is_urgent = is_upload || self.payments().offer_awaits_height();
         let time_left_ms = errand.claim.map(|_| self.time_left_for_tries_ms());
         let (is_wanted, towers) = (self.heights().wants_height(), &mut *self.towers);
         towers.routing.set_owing(is_upload, now_ms);

@@ -29,12 +29,11 @@ impl ConsultTowersHandler<'_> {
             let expected = |it: &Home| it.cover.expected_at(group, &self.directory, &it.ticket.tag);
             let penalties = self.channels.home.as_ref().map_or(0, expected);
             let sent = Sent { route, group, subject, errand, at_ms, penalties };
-            (self.towers.requests.add(sent, wait), group)
+            (self.towers.add_request(sent, wait), group)
         };
         let (request, group) = add(route, wait);
         let twin_wait = if route.is_direct() { wait } else { Wait::InReserve };
         let reserve = twin.map(|twin| add(twin, twin_wait));
-        self.towers.on_question(request);
         Question { request, group, challenge, reserve }
     }
 
@@ -82,7 +81,7 @@ impl ConsultTowersHandler<'_> {
         let Home { cover, owed, .. } = self.channels.home();
         let penalties = cover.expected_at(group, &self.directory, &ticket.tag) + owed.len() as u64;
         let sent = Sent { route, group, subject, errand, at_ms: self.context.now_ms(), penalties };
-        let request = self.towers.requests.add(sent, wait);
+        let request = self.towers.add_request(sent, wait);
         if route.is_direct() {
             return self.send_direct(group, request, |request, place| ToTower::Upload {
                 request,
