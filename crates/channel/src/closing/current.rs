@@ -176,7 +176,7 @@ impl Resolver<'_> {
         let Closing { terms, may_be_behind, .. } = self.closing;
         let signed = |hold: &Lock| match (self.waivers)(&hold.hash)? {
             Waiver::OfHold { split, .. } => split,
-            Waiver::Given | Waiver::Got(_) => None,
+            Waiver::Given | Waiver::Got(_) | Waiver::InReserve(_) => None,
         };
         let may_sign = terms.kind.waives_holds() && !may_be_behind;
         let (theirs, early) =

@@ -70,6 +70,8 @@ pub enum Waiver {
     Got(Signature),
     /// A relay's signatures on a hold and, unless a split has confirmed, on the early split. Unchecked.
     OfHold { split: Option<Signature>, hold: Signature },
+    /// As `Got`, but the lock is to stand for now.
+    InReserve(Signature),
 }
 
 type Waivers<'a> = &'a dyn Fn(&PaymentHash) -> Option<Waiver>;

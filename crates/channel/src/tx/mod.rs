@@ -28,4 +28,4 @@ pub use funding::{
     Funding, FundingError, MAX_FUNDING_COINS, Spliced, host_cost, splice_chain_fee, splice_cost,
 };
 pub use view::{ChainView, FeeCoin, Spends};
-pub use waiving::{waive_claims, waive_holds};
+pub use waiving::{waive_claims, waive_holds, waive_trunk_lock};

@@ -1,12 +1,12 @@
-//! Giving refunded holds and unopened claim locks back on chain, with no wait (R25).
+//! Giving refunded holds, trunk locks and unopened claim locks back on chain, with no wait (R25).
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use tallyfern_wire::PaymentHash;
-use tallyfern_wire::channel::{HoldWaivers, Side};
+use tallyfern_wire::channel::{HoldWaivers, Lock, Side};
 use tallyfern_wire::crypto::{SignKey, Signature};
 
 use super::Commitment;
-use super::commitment::FIRST_HOLD;
+use super::commitment::{FIRST_HOLD, FIRST_LOCK};
 use super::path::Path;
 use super::published::{Outline, take};
 use crate::{State, Terms};
@@ -22,6 +22,22 @@ pub fn waive_claims(
     let stages = Commitment::new(terms, state, Side::Host).second_stages;
     let locks = state.claims.iter().zip(stages).filter(|(lock, _)| lock.is_waivable);
     locks.map(|(lock, stage)| (lock.hashes[0], guest.sign(stage.at_once().digest()))).collect()
+}
+
+/// Gives up `lock` in a trunk's published `commitment`, whose state its receiver need not know.
+/// `None` if the commitment lacks it.
+pub fn waive_trunk_lock(
+    terms: &Terms,
+    receiver: &SignKey,
+    commitment: &Transaction,
+    lock: &Lock,
+) -> Option<Signature> {
+    let path = Path::p2wsh(terms.scripts().lock(terms.kind, lock));
+    let mut outputs = commitment.output.iter().zip(0..).skip(FIRST_LOCK as usize);
+    let (_, vout) = outputs.find(|(it, _)| it.script_pubkey == path.script_pubkey)?;
+    let output =
+        take(commitment, OutPoint::new(commitment.compute_txid(), vout), path, Vec::new())?;
+    Some(output.sign_waiver(&terms.keys[lock.offered_by], receiver))
 }
 
 /// Gives up the holds of a published `commitment` that `is_refunded`. `split` is the spend of its vault,

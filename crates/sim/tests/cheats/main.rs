@@ -1,6 +1,7 @@
 //! Dishonest relays, payers and payees against the real wallet, relay and tower.
 
 mod abandoned;
+mod abandoned_payees;
 mod backup_proofs;
 mod backups;
 mod bids;

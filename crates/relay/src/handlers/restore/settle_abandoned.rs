@@ -1,13 +1,16 @@
 //! An abandoned relay asks its peers what became of its payments, and they report their letters
-//! (R24).
+//! (R24). It gives up their locks, so that those payments can follow their payees (R25).
 
 use std::collections::BTreeMap;
 
+use tallyfern_channel::tx::waive_trunk_lock;
+use tallyfern_wire::channel::Lock;
+use tallyfern_wire::crypto::Signature;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::Verdict;
-use tallyfern_wire::{PaymentHash, Preimage, RelayId};
+use tallyfern_wire::{PaymentHash, Preimage, RelayId, Tag};
 
 use crate::borrows::SettleAbandonedHandler;
 use crate::parts::mail::Mail;
@@ -39,8 +42,31 @@ impl SettleAbandonedHandler<'_> {
             ToPeer::Claimed(_) if !self.rollback.read_again_later(relay) => {
                 self.ask_for_letters(relay)
             }
+            ToPeer::WantWaiver(tag, face) if self.gives_up(relay, face.hash) => {
+                let waiver =
+                    self.waive(relay, tag, face).map(|it| ToPeer::Waiver(tag, face.hash, it));
+                waiver.into_iter().for_each(|it| self.peers.tell(relay, it));
+            }
+            ToPeer::Recall(hash) if self.gives_up(relay, hash) => {
+                self.peers.tell(relay, ToPeer::Unclaimed(hash))
+            }
             _ => {}
         }
+    }
+
+    /// Its payee can be paid only at another relay. If the lost records had paid it already, this
+    /// relay bears the loss, as it would at the lock's timeout.
+    fn gives_up(&self, origin: RelayId, hash: PaymentHash) -> bool {
+        self.settings.is_abandoned()
+            && self.mail.get((origin, hash)).is_none_or(|mail| mail.preimage.is_none())
+    }
+
+    fn waive(&self, origin: RelayId, tag: Tag, face: Face) -> Option<Signature> {
+        self.peers.trunks(origin).get(&tag).filter(|_| self.channels.takes_waivers(&tag))?;
+        let (channel, Face { hash, amount, expiry }) = (&self.channels.get(&tag)?.channel, face);
+        let commitment = &self.channels.close(&tag)?.spends().first()?.tx;
+        let lock = Lock { hash, amount, expiry, offered_by: channel.side().other() };
+        waive_trunk_lock(channel.terms(), channel.keys().signer(), commitment, &lock)
     }
 
     fn on_letter_report(&mut self, relay: RelayId, face: Face, preimage: Option<Preimage>) {

@@ -230,7 +230,7 @@ impl Payment {
     }
 
     /// The block, not yet final, that shows its preimage.
-    pub(super) fn sighted_at(&self) -> Option<Height> {
+    pub fn sighted_at(&self) -> Option<Height> {
         match self.status {
             PaymentStatus::Forwarded { sighted } => sighted.map(|(_, height)| height),
             _ => None,
