@@ -52,6 +52,7 @@ pub enum Prefix {
     Channels = b'c',
     /// Of the phones' channels that are too large to be written whole.
     Pieces = b'P',
+    Memberships = b'.',
     BooksByChannel = b'd',
     Archive = b'e',
     Members = b'f',

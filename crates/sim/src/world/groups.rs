@@ -17,13 +17,26 @@ impl World {
         self.env.shape.towers += self.env.shape.group_towers;
         Arc::make_mut(&mut self.env.directory).towers = self.env.shape.directory().towers;
         self.change_group(group, GroupStatus::Joining);
+        self.start_towers_from(first);
+        group
+    }
+
+    /// To the first group, in a network that has no other.
+    pub fn add_tower(&mut self) {
+        self.env.shape.towers += 1;
+        Arc::make_mut(&mut self.env.directory).towers = self.env.shape.directory().towers;
+        self.publish_directory();
+        self.restart_towers();
+        self.start_towers_from(self.env.shape.towers - 1);
+    }
+
+    fn start_towers_from(&mut self, first: u16) {
         for tower in (first..self.env.shape.towers).map(Party::Tower) {
             let key = self.env.shape.seed_of(tower).coin_key().public();
             let coins = TOWER_COINS.map(|size| (key, size));
             self.env.chain.ledger.faucet(&coins).expect("the faucet can afford a tower");
             self.start(tower, Disk::Kept);
         }
-        group
     }
 
     pub fn open_group(&mut self, group: GroupId) -> Result<(), String> {

@@ -1,10 +1,12 @@
 //! What a phone makes of changes to its towers that it has slept through.
 
-use std::sync::Arc;
+use std::cell::Cell;
+use std::rc::Rc;
 
-use tallyfern_sim::{Death, Disk, Party, Shape, World};
+use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::GroupId;
+use tallyfern_wire::phone::ToPhone;
 
 use crate::groups::{grow, remove, retire};
 use crate::scene::*;
@@ -54,4 +56,28 @@ fn a_group_that_is_opened_after_a_removal_is_not_held_to_the_removed_ones_record
     remove(&mut world, FIRST);
     (0..2).for_each(|_| _ = grow(&mut world));
     assert_eq!(alarms(&mut world), 0);
+}
+
+/// Tells whether the greeting has put the directory off.
+fn collect_after(change: fn(&mut World)) -> bool {
+    let mut world = world();
+    hold(&mut world, FAR);
+    change(&mut world);
+    world.run_for(10_000);
+    let (phone, dials) = (Party::Phone(PAYEE), Rc::new(Cell::new(0)));
+    let (counted, heard) = (dials.clone(), overhear::<ToPhone>(&mut world, (RELAY, phone)));
+    world.tap(move |frame, _| {
+        counted.set(counted.get() + u32::from(frame.from == phone && frame.is_hello));
+        Action::Pass
+    });
+    visit(&mut world, PAYEE);
+    assert!(shows(&world, PAYEE, is_received));
+    assert_eq!(dials.get(), 1, "it has dialled its relay again, or its towers");
+    heard.borrow().contains(&ToPhone::LaterDirectory)
+}
+
+#[test]
+fn a_payee_that_has_slept_through_a_new_tower_is_paid_in_its_first_session() {
+    assert!(!collect_after(World::add_tower));
+    assert!(collect_after(|world| _ = world.add_relay()), "other changes still wait");
 }

@@ -13,18 +13,21 @@ pub(crate) struct Presence {
     has_towers: bool,
     /// The last that it has used, and so the one that its next claim goes to.
     tower_group: Option<GroupId>,
+    /// The serial of the latest directory that the phone has, or has been sent.
+    directory: u32,
     wary_until_ms: u64,
     /// The phone has been told that the relay may be silent until then.
     patient_until_ms: u64,
 }
 
 impl Presence {
-    pub fn new(heard_ms: u64) -> Self {
+    pub fn new(heard_ms: u64, directory: u32) -> Self {
         Self {
             heard_ms,
             round_trip_ms: 0,
             has_towers: false,
             tower_group: None,
+            directory,
             wary_until_ms: 0,
             patient_until_ms: 0,
         }
@@ -58,6 +61,14 @@ impl Presence {
     /// directly, and would never say so.
     pub fn on_release(&mut self) {
         self.has_towers = true;
+    }
+
+    pub fn directory(&self) -> u32 {
+        self.directory
+    }
+
+    pub fn set_directory(&mut self, serial: u32) {
+        self.directory = serial;
     }
 
     pub fn tower_group(&self) -> Option<GroupId> {

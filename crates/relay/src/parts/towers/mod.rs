@@ -5,6 +5,7 @@ mod backlogs;
 mod bulletins;
 mod grants;
 mod lags;
+mod memberships;
 mod needs;
 mod outgoing;
 mod samples;
@@ -24,6 +25,7 @@ use self::bulletins::Bulletins;
 pub(crate) use self::grants::GrantRound;
 use self::grants::Grants;
 use self::lags::Lags;
+use self::memberships::Memberships;
 pub(crate) use self::needs::{Need, Prospect};
 pub(crate) use self::outgoing::Haste;
 use self::outgoing::Outgoing;
@@ -46,6 +48,7 @@ pub(crate) struct Towers {
     bulletins: Bulletins,
     grants: Grants,
     lags: Lags,
+    memberships: Memberships,
     samples: Samples,
 }
 
@@ -79,7 +82,7 @@ struct TowerRequest {
     is_late: bool,
 }
 
-stored!(Towers: grants, samples);
+stored!(Towers: grants, memberships, samples);
 
 impl Towers {
     pub fn load(state: &StateView, count: usize, now_ms: u64) -> Result<Self, LoadError> {
@@ -92,6 +95,7 @@ impl Towers {
             bulletins: Bulletins::default(),
             grants: Grants::load(state)?,
             lags: Lags::default(),
+            memberships: Memberships::load(state)?,
             samples: Samples::load(state)?,
         })
     }
@@ -110,6 +114,10 @@ impl Towers {
 
     pub fn bulletins_mut(&mut self) -> &mut Bulletins {
         &mut self.bulletins
+    }
+
+    pub fn memberships_mut(&mut self) -> &mut Memberships {
+        &mut self.memberships
     }
 
     pub fn forget_channel(&mut self, tag: &Tag) {

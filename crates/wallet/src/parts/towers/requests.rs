@@ -163,10 +163,6 @@ impl Requests {
         self.open.entry(number).and_modify(|it| it.wait = Wait::Until(at_ms));
     }
 
-    pub fn is_awaited(&self, number: u32) -> bool {
-        self.open.get(&number).is_some_and(|it| it.is_awaited())
-    }
-
     pub fn awaits(&self, errand: Errand) -> bool {
         self.open.values().any(|it| it.is_awaited() && it.sent.errand.covers(errand))
     }

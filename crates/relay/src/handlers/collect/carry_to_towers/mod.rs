@@ -5,6 +5,7 @@ mod pages;
 
 use tallyfern_channel::{Violation, require};
 use tallyfern_wire::diary::DiaryName;
+use tallyfern_wire::directory::MAX_GROUP_TOWERS;
 use tallyfern_wire::envelope::{Finding, GatedReveal, MAX_ENVELOPE_BYTES};
 use tallyfern_wire::phone::{Question, ToPhone, Upload};
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
@@ -33,6 +34,7 @@ impl CarryToTowersHandler<'_> {
         }) else {
             return false;
         };
+        self.introduce_towers(connection, group);
         self.forward(
             (connection, request),
             group,
@@ -44,6 +46,19 @@ impl CarryToTowersHandler<'_> {
                 challenge,
             },
         )
+    }
+
+    /// A phone can use a group only with a directory that has its towers. So that cannot wait, and goes
+    /// ahead of their answers.
+    fn introduce_towers(&mut self, connection: ConnectionId, group: GroupId) {
+        let (session, memberships) =
+            (&mut self.sessions[&connection], self.towers.memberships_mut());
+        memberships.follow(&self.settings.directory);
+        if let Some(signed) = self.settings.signed_directory.as_deref()
+            && memberships.has_changed_since(group, session.presence().directory())
+        {
+            session.tell_directory(signed, self.settings.directory.serial);
+        }
     }
 
     fn renew_grants(&mut self, connection: ConnectionId, diary: Option<DiaryName>) {
@@ -134,9 +149,14 @@ impl CarryToTowersHandler<'_> {
         if self.turn_down(connection, (request, group), reveal.is_some()) {
             return Ok(());
         }
+        let fits =
+            envelope.keys.len() <= MAX_GROUP_TOWERS && envelope.body.len() <= MAX_ENVELOPE_BYTES;
+        require(fits, "an envelope does not fit")?;
+        self.introduce_towers(connection, group);
+        // The phone's directory may be earlier or later than this relay's.
         let has_keys = envelope.keys.len() == self.settings.directory.group(group).count();
-        require(has_keys && envelope.body.len() <= MAX_ENVELOPE_BYTES, "an envelope does not fit")?;
-        let Some(source) = self.pay_for_envelope(connection, envelope.body.len()) else {
+        let paid = has_keys.then(|| self.pay_for_envelope(connection, envelope.body.len()));
+        let Some(source) = paid.flatten() else {
             self.sessions[&connection].tell(&ToPhone::Unreached(request));
             return Ok(());
         };

@@ -27,6 +27,7 @@ impl CarryToTowersHandler<'_> {
             upload.page.sealed.len() <= MAX_PAGE_BYTES && upload.marks.len() <= MAX_GROUP_TOWERS;
         require(fits, "a page does not fit")?;
         self.renew_grants(connection, Some(upload.diary));
+        self.introduce_towers(connection, group);
         let directory = self.settings.directory.clone();
         let bytes = upload.page.sealed.len() as u64 + SHELVING_BYTES;
         let is_down = self.towers.is_down(group, &directory, self.context.now_ms);

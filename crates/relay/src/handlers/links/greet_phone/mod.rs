@@ -18,16 +18,16 @@ impl GreetPhoneHandler<'_> {
     ) -> Result<(), Violation> {
         let signed = self.settings.signed_directory.clone();
         let (serial, session) = (self.settings.directory.serial, &mut self.sessions[&connection]);
-        if let Some(signed) = signed.filter(|_| hello.directory < serial) {
+        if let Some(signed) = signed.filter(|_| session.presence().directory() < serial) {
             // A large network's directory takes a narrow link over 20 s, so payments go first,
             // if they can do without it.
             let is_open = session.tag().is_some_and(|tag| self.channels.open(&tag).is_some());
             let has_towers =
                 hello.question.is_some_and(|it| self.settings.directory.is_serving(it.group));
-            session.tell(&match is_open && has_towers && !hello.restore {
-                true => ToPhone::LaterDirectory,
-                false => ToPhone::Directory(Box::new((*signed).clone())),
-            });
+            match is_open && has_towers && !hello.restore {
+                true => session.tell(&ToPhone::LaterDirectory),
+                false => session.tell_directory(&signed, serial),
+            }
         }
         if let Some(date) = self.context.date {
             session.tell(&ToPhone::Date(date));
@@ -81,6 +81,7 @@ impl GreetPhoneHandler<'_> {
         if let Some(signed) = self.settings.signed_directory.as_deref() {
             let difference = DirectoryDifference::new(signed.clone(), known);
             session.tell(&ToPhone::DirectoryDifference(difference.into()));
+            session.presence_mut().set_directory(self.settings.directory.serial);
         }
         Ok(())
     }
