@@ -54,10 +54,8 @@ impl CarryToTowersHandler<'_> {
         let (session, memberships) =
             (&mut self.sessions[&connection], self.towers.memberships_mut());
         memberships.follow(&self.settings.directory);
-        if let Some(signed) = self.settings.signed_directory.as_deref()
-            && memberships.has_changed_since(group, session.presence().directory())
-        {
-            session.tell_directory(signed, self.settings.directory.serial);
+        if memberships.has_changed_since(group, session.directory()) {
+            session.tell_directory(self.settings);
         }
     }
 

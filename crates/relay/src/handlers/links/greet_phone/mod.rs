@@ -16,9 +16,8 @@ impl GreetPhoneHandler<'_> {
         connection: ConnectionId,
         hello: Hello,
     ) -> Result<(), Violation> {
-        let signed = self.settings.signed_directory.clone();
-        let (serial, session) = (self.settings.directory.serial, &mut self.sessions[&connection]);
-        if let Some(signed) = signed.filter(|_| session.presence().directory() < serial) {
+        let session = &mut self.sessions[&connection];
+        if self.settings.signed_directory.is_some() && session.lacks_directory(self.settings) {
             // A large network's directory takes a narrow link over 20 s, so payments go first,
             // if they can do without it.
             let is_open = session.tag().is_some_and(|tag| self.channels.open(&tag).is_some());
@@ -26,7 +25,7 @@ impl GreetPhoneHandler<'_> {
                 hello.question.is_some_and(|it| self.settings.directory.is_serving(it.group));
             match is_open && has_towers && !hello.restore {
                 true => session.tell(&ToPhone::LaterDirectory),
-                false => session.tell_directory(&signed, serial),
+                false => session.tell_directory(self.settings),
             }
         }
         if let Some(date) = self.context.date {
@@ -81,7 +80,7 @@ impl GreetPhoneHandler<'_> {
         if let Some(signed) = self.settings.signed_directory.as_deref() {
             let difference = DirectoryDifference::new(signed.clone(), known);
             session.tell(&ToPhone::DirectoryDifference(difference.into()));
-            session.presence_mut().set_directory(self.settings.directory.serial);
+            session.note_directory_sent(self.settings);
         }
         Ok(())
     }
