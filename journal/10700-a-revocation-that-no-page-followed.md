@@ -25,7 +25,7 @@ It published, and the relay returned and took its whole balance. That was so for
 **Tests.** `an_image_is_shown_up_wherever_a_later_wake_was_cut` cuts a payer's and a payee's wake after each frame, also with an image that has unstored pages.
 `a_file_whose_own_wake_was_cut_still_closes` is its control.
 
-**Cost.** About 6 bytes with each revocation. A cut or slow wake costs a group one page of 256 bytes, which stays for good, one for each channel. A close asks up to four groups where it asked two, and asks each tower twice.
+**Cost.** About 6 bytes with each revocation. A cut or slow wake, or one whose last update needs no page, costs a group one page, which stays for good, one for each channel. A close asks up to four groups where it asked two, and asks each tower twice.
 
 **What is left.** The relay keeps what it owes in memory. If the phone's wake is cut and the relay's leader fails within those 2 s, no tower knows of the revocation until the phone's next wake.
 A busy relay waits 10 s, since its phones' pages are late then, and bulletins for all of them would add to the towers' load.

@@ -4,7 +4,7 @@
 //! own, so towers store, copy and show it as they do any other.
 
 use crate::crypto::{Secret, digest};
-use crate::diary::{DiaryKey, DiaryPage, MIN_PAGE_BYTES, PageId, PageUpload};
+use crate::diary::{DiaryKey, DiaryPage, PageId, PageUpload, USUAL_PAGE_BYTES};
 use crate::{RevocationSecret, StateNumber};
 
 /// For one channel.
@@ -23,7 +23,7 @@ impl BulletinKey {
     /// It replaces those of earlier states. `secret` is the phone's for `state`.
     pub fn bulletin(&self, state: StateNumber, secret: &RevocationSecret) -> PageUpload {
         let mut proof = proof_of(secret).to_vec();
-        proof.resize(MIN_PAGE_BYTES, 0);
+        proof.resize(USUAL_PAGE_BYTES, 0);
         let page = DiaryPage::new(&self.0, place_of(state), place_of(state), proof);
         PageUpload { diary: self.0.name(), page, marks: Vec::new() }
     }

@@ -51,6 +51,7 @@ fn it_follows_a_payee_that_wakes_only_after_the_abandoned_relay_has_gone() {
     let mut world = abandoned_in_mid_claim();
     world.run_to_height(world.height() + 10);
     world.kill_relay(1);
+    world.restart_towers();
     world.run_to_height(world.height() + 200);
     assert_follows(world);
 }
