@@ -6,6 +6,7 @@ pub(crate) mod direct;
 pub(crate) mod heights;
 pub(crate) mod keys;
 mod recounts;
+pub(crate) mod repeats;
 pub(crate) mod requests;
 pub(crate) mod route;
 pub(crate) mod silences;
@@ -20,6 +21,7 @@ use crate::parts::towers::direct::Direct;
 use crate::parts::towers::heights::KnownHeight;
 use crate::parts::towers::keys::Keys;
 use crate::parts::towers::recounts::Recounts;
+use crate::parts::towers::repeats::Repeats;
 use crate::parts::towers::requests::{Errand, Requests, Sent, Wait};
 use crate::parts::towers::route::{Route, Routing};
 use crate::records::status::Refusal;
@@ -29,6 +31,7 @@ use crate::records::status::Refusal;
 pub(crate) struct Towers {
     pub routing: Routing,
     pub asking: Asking,
+    pub repeats: Repeats,
     pub requests: Requests,
     pub height: KnownHeight,
     pub keys: Keys,
@@ -97,6 +100,7 @@ impl Towers {
 
     pub fn give_up(&mut self, number: u32, context: &Context) {
         let (now_ms, towers) = (context.now_ms(), self);
+        towers.repeats.on_failure(number, now_ms);
         for sent in towers.requests.give_up(number) {
             towers.routing.on_failure(sent.route, sent.errand.is_upload(), now_ms);
         }
@@ -155,6 +159,9 @@ impl Towers {
     pub fn on_quorum(&mut self, route: Route, is_upload: bool) {
         self.routing.on_quorum(route, is_upload);
         self.asking = Asking::default();
+        if is_upload {
+            self.repeats = Repeats::default();
+        }
         self.refusal.take_if(|it| is_upload || *it == Refusal::Behind);
     }
 
