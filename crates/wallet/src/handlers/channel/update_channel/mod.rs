@@ -53,7 +53,7 @@ impl UpdateChannelHandler<'_> {
     }
 
     fn on_update(&mut self, Completed { changes, revoked, secret, .. }: &Completed) {
-        self.channels.on_revoked(revoked, secret, &self.directory);
+        self.channels.on_revoked(revoked, secret, self.directory);
         // Letters that move do not hold a deposit up in vain.
         self.patience.set_waited_ms(0);
         for preimage in &changes.settled {
