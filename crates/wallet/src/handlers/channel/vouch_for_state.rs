@@ -48,8 +48,8 @@ impl VouchForStateHandler<'_> {
             self.link.say(&ToRelay::HashAhead(state, hash));
         }
         // R8: unless towers get that page, the relay tells them of the revocation itself.
-        if step.revocation.is_some() {
-            self.link.say(&ToRelay::NextPage(self.diary.writer.next_page()));
+        if let Some(session) = self.link.session_mut().filter(|_| step.revocation.is_some()) {
+            session.say_wrapped(&ToRelay::NextPage(self.diary.writer.next_page()));
         }
         self.link.say(&ToRelay::Step(Box::new(step)));
     }

@@ -112,10 +112,7 @@ impl Session {
     }
 
     pub fn say(&mut self, message: &ToRelay) {
-        match message {
-            ToRelay::NextPage(_) => self.frames.push_wrapped(message),
-            _ => self.frames.push(message),
-        }
+        self.frames.push(message);
         // On a narrow link, offers and pages behind it would keep it from the towers for seconds.
         if matches!(message, ToRelay::Upload(_)) {
             self.frames.end_frame();
