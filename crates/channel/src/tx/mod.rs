@@ -29,4 +29,4 @@ pub use funding::{
     tag,
 };
 pub use view::{ChainView, FeeCoin, Spends};
-pub use waiving::{waive_claims, waive_holds};
+pub use waiving::{waive_claims, waive_holds, waive_trunk_lock};
