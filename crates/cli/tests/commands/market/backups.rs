@@ -105,8 +105,9 @@ fn a_recovered_registrar_answers_nobody_until_it_has_its_changes_and_is_listed()
 
 /// Puts the files back where they were, mark and all, as an image of the whole disk does.
 fn put_image_back(market: &Market) {
-    let files = "rm -f registrar/numbers.db*; cp image/numbers.db* registrar";
-    sh(market, &format!("{files}; mv registrar/mark-* registrar/$(basename image/mark-*)"));
+    let files = "rm -f registrar/numbers.db* registrar/filed-*; cp image/numbers.db* image/filed-* registrar";
+    let mark = "mv registrar/mark-* mark; mv mark registrar/$(basename image/mark-*)";
+    sh(market, &format!("{files}; {mark}"));
 }
 
 #[test]
