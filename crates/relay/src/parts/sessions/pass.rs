@@ -24,10 +24,24 @@ impl Session {
     /// A phone reads its limits from the directory, so a lower one counts only behind that.
     pub fn tell_of_lower_limit(&mut self, settings: &Settings) {
         self.pass.is_unheard = true;
+        self.tell_directory(settings);
+    }
+
+    /// The serial of the latest directory that the phone has, or has been sent.
+    pub fn directory(&self) -> u32 {
+        self.pass.directory
+    }
+
+    pub fn note_directory_sent(&mut self, settings: &Settings) {
+        self.pass.directory = self.pass.directory.max(settings.directory.serial);
+    }
+
+    /// Unless the phone has it.
+    pub fn tell_directory(&mut self, settings: &Settings) {
         if let Some(signed) =
             settings.signed_directory.as_deref().filter(|_| self.lacks_directory(settings))
         {
-            self.pass.directory = settings.directory.serial;
+            self.note_directory_sent(settings);
             self.tell(&ToPhone::Directory(Box::new(signed.clone())));
         }
     }

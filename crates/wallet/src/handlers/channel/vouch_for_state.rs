@@ -50,6 +50,10 @@ impl VouchForStateHandler<'_> {
         {
             self.link.say(&ToRelay::HashAhead(state, hash));
         }
+        // R8: unless towers get that page, the relay tells them of the revocation itself.
+        if let Some(session) = self.link.session_mut().filter(|_| step.revocation.is_some()) {
+            session.say_wrapped(&ToRelay::NextPage(self.diary.writer.next_page()));
+        }
         self.link.say(&ToRelay::Step(Box::new(step)));
     }
 
