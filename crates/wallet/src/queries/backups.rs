@@ -5,6 +5,7 @@ use tallyfern_wire::backup::Generation;
 use crate::borrows::BackupsQuery;
 use crate::records::coins::Wish;
 use crate::records::home::Home;
+use crate::records::outgoing::OutgoingStage;
 
 impl BackupsQuery<'_> {
     pub fn is_fetching_backups(&self) -> bool {
@@ -76,8 +77,7 @@ impl BackupsQuery<'_> {
                 !session.inbox.is_empty()
                     || session.inbox.has_more()
                     || self.incoming.iter().any(|got| !got.guarded && !got.settled)
-                    // One that has lapsed waits for a page.
-                    || self.outgoing.iter().any(|sent| sent.is_queued() && !sent.has_lapsed())
+                    || self.outgoing.iter().any(|sent| sent.stage == OutgoingStage::Queued)
             };
             session.offers.has_more_outcomes()
                 || (self.link.slow_round_trip_ms().is_some() && has_work() && !self.is_diary_full())

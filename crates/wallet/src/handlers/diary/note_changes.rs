@@ -39,13 +39,10 @@ impl News<'_> {
             return;
         }
         let (known, print) = (self.writer.print(Subject::Progress(number)), Print::of(&progress));
-        let is_withdrawn = matches!(progress.step, Step::Withdrawn);
-        let is_unsent = is_withdrawn
-            || matches!(progress.step, Step::Sent { stage: OutgoingStage::Rejected(_), .. });
+        let is_unsent =
+            matches!(progress.step, Step::Sent { stage: OutgoingStage::Rejected(_), .. });
         let haste = match known {
             Some(known) if known == print => return,
-            // Its next offer waits for the page.
-            _ if is_withdrawn => Haste::Now,
             // It has moved no money, but a restored wallet that lacked its id would pay its repeat.
             None if is_unsent => Haste::Soon,
             None => Haste::Now,
@@ -72,9 +69,7 @@ impl News<'_> {
         let NoteChangesHandler { outgoing, incoming, .. } = self.wallet;
         // An order is told with the first complete state that holds it, in that envelope's flight.
         let is_due = |sent: &Outgoing| {
-            sent.stage != OutgoingStage::Queued
-                || (sent.payee.is_none() && !sent.is_note())
-                || sent.is_withdrawn()
+            sent.stage != OutgoingStage::Queued || (sent.payee.is_none() && !sent.is_note())
         };
         for (number, sent, is_open) in outgoing.changes(is_all) {
             let state = self.wallet.channels.line(sent.line).map(|home| home.channel.state());

@@ -143,11 +143,6 @@ impl StoredDiary {
         }
     }
 
-    /// For one that is withdrawn. Its number is told again as a new payment's.
-    pub fn forget_line(&mut self, number: u64) {
-        self.edit().writer.end(number);
-    }
-
     /// A lost phone that turns up can still close. Only then does it write the keys of its own commitment.
     pub fn read_diary_for_close(&mut self, context: &Context, effects: &mut Effects) {
         self.read_for_close();
