@@ -14,12 +14,19 @@ And a wallet went on collecting while towers refused its pages, though every fun
 - Towers say with each page what room the diary can count on. The attestation had an unused count, so no message changes, and 0 still means plenty.
 - The wallet offers, releases and signs for only as many payments as fit beside the ends of the open ones and its way out (`parts/diary/room.rs`). It takes the larger word of a quorum, so one tower cannot stop it.
   It collects what it has accepted whatever is left, as goods have been given for that.
-- When none fits it lets its entries merge, and seals them only to get money out. Otherwise holds that end one by one would take a page each.
+- It keeps room to write the terms of all open payments again, as a restore does.
 - It repeats a stored page to two groups to hear of new room, and moves to the group that has it.
 - `sync` names the diary as its obstacle, and `status` names the quota for diaries.
 - A diary's grant is 256 KiB in place of 64. Payments now depend on it, and it should last for as many as a channel's grant does.
 
 **What is left.** Only the grant is a wallet's own. If others take the shared room while it sleeps, its first batch can be more than the grant holds. It then stops, says why, and can still `leave`.
+
+**What the first version broke.** An independent test found three faults in it.
+To save room, a full wallet sealed pages only to get money out. It still revoked states, so an old image found no later page, published, and lost its channel. That saving is gone: `a_full_diary_still_shows_an_old_image_up`.
+It kept 128 bytes for an open payment, so a restore of a firm with long memos used up the way out: `a_firm_whose_open_wages_fill_its_diary_is_restored_and_withdraws`.
+And it advised a `leave` that is refused behind a withdrawal which waits for its page. That advice is gone.
+
+Three faults remain. That refusal stands, as calling a drafted splice off needs more care. Hundreds of holds that end one by one take a page each, which is more than is kept for them. And a full wallet asks only two groups for room, as a close asks only those two for later pages.
 
 **Not chosen.** Letting pages go by size breaks the 90 days, and a new chapter needs room first. Room kept for marked last pages needs a new message, and each use of it would let the wallet take another batch.
 

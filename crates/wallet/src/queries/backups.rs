@@ -28,22 +28,11 @@ impl BackupsQuery<'_> {
             && writer.ticket().is_some()
             && !writer.is_written()
             && !self.diary_calls.courier.is_stuck()
-            && (!self.saves_room() || writer.unstored().next().is_some())
     }
 
     /// Whether the towers have room only for the ends of the open payments, and for the way out.
     pub fn is_diary_full(&self) -> bool {
         self.keeps_diary() && self.diary.writer.free_places() == 0
-    }
-
-    /// Whether entries get no page until money is to leave. They merge meanwhile, so that payments
-    /// which end one by one cannot use the room up.
-    pub fn saves_room(&self) -> bool {
-        self.is_diary_full()
-            && self.funds.wish.is_none()
-            && self.outgoing.cancelling(true).next().is_none()
-            && !self.diary.writer.has_unwritten_channel()
-            && !self.channels.homes().any(Home::needs_vouching)
     }
 
     /// Whether a restore would lack old lines, which only this file has.

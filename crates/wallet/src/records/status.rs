@@ -89,7 +89,7 @@ pub enum Obstacle {
     Close,
     #[error(
         "the watchtowers have no more room for this wallet's diary, so it begins no payment until \
-         their operator adds some. If a withdrawal waits too, leave: that needs no room"
+         their operator adds some"
     )]
     DiaryFull,
 }

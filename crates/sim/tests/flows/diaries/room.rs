@@ -118,3 +118,50 @@ fn a_merchant_whose_pages_are_refused_is_told_why_and_can_leave() {
     world.leave(OWNER).unwrap();
     assert!(world.run_until(300_000, |world| world.wallet(OWNER).holdings().total() == 0));
 }
+
+/// A firm that has only its grant pays wages until its diary is full.
+fn firm_with_full_diary() -> World {
+    let mut world = market(3);
+    hold(&mut world, OWNER, BUYERS[1], DAY);
+    set_quotas(&mut world, Quotas { relay_bytes: 0, ..Quotas::UNLIMITED });
+    hold(&mut world, OWNER, OTHER, DAY);
+    let (invoice, memo) = (world.wallet(OTHER).invoice(), "x".repeat(140));
+    let first = Order { id: 0, invoice, amount: PRICE, memo, expiry: DAY };
+    let wages = (1000..2000).map(|id| Order { id, ..first.clone() }).collect();
+    world.with_wallet(OWNER, |wallet| wallet.pay_all(wages)).unwrap();
+    (0..3).for_each(|_| stay(&mut world, OWNER));
+    assert_eq!(world.wallet(OWNER).obstacle(), Some(Obstacle::DiaryFull));
+    world
+}
+
+#[test]
+fn a_full_diary_still_shows_an_old_image_up() {
+    let mut world = firm_with_full_diary();
+    let image = world.image(OWNER);
+    [BUYERS[1], OWNER].into_iter().for_each(|phone| stay(&mut world, phone));
+    assert_eq!(shown!(world, OWNER, Delivered), 1);
+    world.kill_relay(0);
+    world.run_image(OWNER, image);
+    world.close(OWNER).unwrap();
+    stay(&mut world, OWNER);
+    assert_eq!(crate::closers(&world), [], "it publishes a revoked state");
+}
+
+#[test]
+fn a_firm_whose_open_wages_fill_its_diary_is_restored_and_withdraws() {
+    let mut world = firm_with_full_diary();
+    restore_and_reopen(&mut world);
+    assert!(withdraws(&mut world), "the withdrawal waits");
+}
+
+#[test]
+#[should_panic(expected = "it cannot leave")]
+fn a_merchant_whose_withdrawal_waits_for_room_can_leave() {
+    let mut world = market(3);
+    BUYERS.into_iter().for_each(|buyer| sell(&mut world, buyer, 1));
+    world.env.shape.tower_quotas.relay_bytes = 0;
+    world.restart_towers();
+    stay(&mut world, OWNER);
+    assert!(!withdraws(&mut world), "the case is not reached");
+    world.leave(OWNER).expect("it cannot leave");
+}

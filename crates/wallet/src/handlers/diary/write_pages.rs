@@ -131,10 +131,7 @@ impl WritePagesHandler<'_> {
     /// Promise 3: a slow link cannot carry the full entries of many deliveries in time.
     fn seal_short_page(&mut self) {
         let writer = &self.diary.writer;
-        if !writer.wants_short_page()
-            || self.link.slow_round_trip_ms().is_none()
-            || self.backups().saves_room()
-        {
+        if !writer.wants_short_page() || self.link.slow_round_trip_ms().is_none() {
             return;
         }
         let heard = self.outgoing.heard_deliveries().filter(|it| writer.can_name(it.0));
@@ -153,8 +150,7 @@ impl WritePagesHandler<'_> {
             || self.diary_calls.courier.has_failed()
             || session.is_none()
             || self.channels.home.is_none();
-        let is_cut_due = self.diary.writer.is_cut_due(is_slow) && !self.backups().saves_room();
-        if is_cut_due && (is_slow || !self.awaits_rest_of_cut()) {
+        if self.diary.writer.is_cut_due(is_slow) && (is_slow || !self.awaits_rest_of_cut()) {
             self.diary_calls.courier.on_cut();
             let most_bytes = if is_slow { SLOW_PAGE_BYTES } else { usize::MAX };
             let keys = self.diary_calls.keys(&self.settings.seed);

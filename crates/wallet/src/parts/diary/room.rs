@@ -17,6 +17,8 @@ pub(crate) struct RoomLeft {
     room: Room,
     /// A stored page. Towers answer its repeat with their room, and it takes none.
     probe: Option<DiaryPage>,
+    /// Of the largest terms since no payment was open. A restore writes all open terms again.
+    terms_bytes: u64,
 }
 
 impl RoomLeft {
@@ -31,6 +33,14 @@ impl RoomLeft {
     pub fn note(&mut self, room: Room) {
         self.room = room;
         self.probe.take_if(|_| room == Room::Ample);
+    }
+
+    pub fn on_terms(&mut self, bytes: usize) {
+        self.terms_bytes = self.terms_bytes.max(bytes as u64);
+    }
+
+    pub fn on_all_ended(&mut self) {
+        self.terms_bytes = 0;
     }
 
     pub fn room(&self) -> Room {
@@ -49,7 +59,9 @@ impl RoomLeft {
     ) -> usize {
         let Room::Bytes(bytes) = self.room else { return usize::MAX };
         let sealed: usize = unstored.map(|it| it.sealed.len()).sum();
-        let owed = WAY_OUT_BYTES + entries as u64 * ENTRY_BYTES + sealed as u64;
+        // Padding and the payment's step add up to half.
+        let entry_bytes = ENTRY_BYTES.max(self.terms_bytes * 3 / 2);
+        let owed = WAY_OUT_BYTES + entries as u64 * entry_bytes + sealed as u64;
         (bytes.saturating_sub(owed) / PAYMENT_BYTES) as usize
     }
 }

@@ -251,6 +251,9 @@ impl Writer {
             Some(print) => self.told.insert(subject, print),
             None => self.told.remove(&subject),
         };
+        if let Entry::Payment(..) = entry {
+            self.room.on_terms(codec::encode(&entry).len());
+        }
         if let Entry::Channel(_, channel) = &entry {
             self.ticket = Some(channel.ticket);
         }
@@ -280,6 +283,9 @@ impl Writer {
         self.told.remove(&Subject::Progress(number));
         self.told.remove(&Subject::Ticket(number));
         self.began.remove(&number);
+        if self.began.is_empty() {
+            self.room.on_all_ended();
+        }
     }
 
     /// A file that keeps no diary just now has not told this end. Its next volume does.
@@ -388,15 +394,12 @@ impl Writer {
         BTreeSet::from_iter(self.unstored.iter().flat_map(|(_, channels)| channels)).len()
     }
 
-    pub fn has_unwritten_channel(&self) -> bool {
-        self.unwritten.range(CHANNELS).next().is_some()
-    }
-
     /// On a slow link a cut follows the last one, unless a funding waits for it.
     pub fn is_cut_due(&self, is_slow: bool) -> bool {
+        let has_channel = self.unwritten.range(CHANNELS).next().is_some();
         match self.haste {
             Haste::None => false,
-            Haste::Now if self.has_unwritten_channel() => self.channels_on_pages() < WINDOW,
+            Haste::Now if has_channel => self.channels_on_pages() < WINDOW,
             Haste::Now if !is_slow => self.unstored.len() < WINDOW,
             Haste::Soon | Haste::Now => self.unstored.is_empty(),
         }
