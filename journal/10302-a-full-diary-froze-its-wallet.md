@@ -23,7 +23,7 @@ And a wallet went on collecting while towers refused its pages, though every fun
 
 **What the first version broke.** An independent test found three faults in it.
 To save room, a full wallet sealed pages only to get money out. It still revoked states, so an old image found no later page, published, and lost its channel. That saving is gone: `a_full_diary_still_shows_an_old_image_up`.
-It kept 128 bytes for an open payment, so a restore of a firm with long memos used up the way out: `a_firm_whose_open_wages_fill_its_diary_is_restored_and_withdraws`.
+It kept 128 bytes for an open payment, and did not count the offers that the diary had yet to hear of. So a restore of a firm with long memos used up the way out: `a_firm_whose_open_wages_fill_its_diary_is_restored_and_withdraws`.
 And it advised a `leave` that is refused behind a withdrawal which waits for its page. That advice is gone.
 
 Three faults remain. That refusal stands, as calling a drafted splice off needs more care. Hundreds of holds that end one by one take a page each, which is more than is kept for them. And a full wallet asks only two groups for room, as a close asks only those two for later pages.

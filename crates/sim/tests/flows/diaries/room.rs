@@ -1,6 +1,6 @@
 //! A merchant's own sales fill the room that its diary has at the towers.
 
-use tallyfern_tower::Quotas;
+use tallyfern_tower::{Quotas, Store};
 use tallyfern_wallet::phone::Obstacle;
 
 use super::*;
@@ -102,15 +102,22 @@ fn a_diary_that_is_full_at_one_group_goes_on_at_the_next() {
     assert_eq!(shown!(world, OWNER, Received), BUYERS.len() * SALES);
 }
 
-/// As a wallet of 0.9.0 could be left, or one whose shared room others have taken in its sleep.
+/// As a wallet of 0.9.0 could be left: towers have no room for its pages, not even a grant.
+fn with_pages_refused() -> World {
+    let mut world = market(3);
+    sell(&mut world, OTHER, 1);
+    for store in (0..3).map(|tower| world.tower_store(tower)) {
+        let grants = store.range(b"Z".to_vec()..b"[".to_vec()).map(|it| (it.unwrap().0, None));
+        store.write(&grants.collect()).unwrap();
+    }
+    set_quotas(&mut world, Quotas { relay_bytes: 0, ..Quotas::UNLIMITED });
+    stay(&mut world, OWNER);
+    world
+}
+
 #[test]
 fn a_merchant_whose_pages_are_refused_is_told_why_and_can_leave() {
-    let mut world = market(3);
-    BUYERS.into_iter().for_each(|buyer| sell(&mut world, buyer, 1));
-    // It has not heard that the room is short, and claims more than its grant can hold.
-    world.env.shape.tower_quotas.relay_bytes = 0;
-    world.restart_towers();
-    stay(&mut world, OWNER);
+    let mut world = with_pages_refused();
     world.wake(OWNER);
     world.run_for(60_000);
     assert!(!world.wallet(OWNER).is_diary_stored(), "the case is not reached");
@@ -157,11 +164,7 @@ fn a_firm_whose_open_wages_fill_its_diary_is_restored_and_withdraws() {
 #[test]
 #[should_panic(expected = "it cannot leave")]
 fn a_merchant_whose_withdrawal_waits_for_room_can_leave() {
-    let mut world = market(3);
-    BUYERS.into_iter().for_each(|buyer| sell(&mut world, buyer, 1));
-    world.env.shape.tower_quotas.relay_bytes = 0;
-    world.restart_towers();
-    stay(&mut world, OWNER);
+    let mut world = with_pages_refused();
     assert!(!withdraws(&mut world), "the case is not reached");
     world.leave(OWNER).expect("it cannot leave");
 }

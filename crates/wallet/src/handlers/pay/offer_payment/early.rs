@@ -101,7 +101,7 @@ impl OfferPaymentHandler<'_> {
             // On a narrow link the rest could not follow at once, and would wait for those that went.
             (chosen.len() <= QUICK_OFFERS).then_some(MAX_QUICK_HELLO_BYTES.saturating_sub(bytes))?
         };
-        for hash in chosen.into_iter().take(MAX_EARLY_OFFERS.min(self.diary.writer.free_places())) {
+        for hash in self.within_diarys_room(chosen).into_iter().take(MAX_EARLY_OFFERS) {
             // One that needs the true height follows the greeting, and is saved no later for these.
             let Some((height, guess)) = self.early_terms(&hash) else { continue };
             let offer = self.make_offer(hash, height, &Lookups::default()).ok()?;

@@ -13,6 +13,7 @@ use tallyfern_wire::{Height, PaymentHash, StateNumber, codec};
 
 use crate::borrows::OfferPaymentHandler;
 use crate::io::Event;
+use crate::parts::diary::entry::Subject;
 use crate::parts::link::presigning::Cue;
 use crate::parts::payer::lookups::Lookups;
 use crate::parts::towers::heights::Reckoning;
@@ -44,9 +45,7 @@ impl OfferPaymentHandler<'_> {
         let (most, before) = (self.link.most_offers(home), session.offers.standing().len());
         let mut batch = Vec::new();
         let offerable = self.payments().offerable(home, session.offers.standing());
-        for hash in
-            offerable.into_iter().take(self.diary.writer.free_places().saturating_sub(before))
-        {
+        for hash in self.within_diarys_room(offerable) {
             let height = self.payments().start_of_life(&hash, reckoning);
             let Some(height) = height.filter(|_| !self.awaits_tip(&hash, reckoning)) else { break };
             if self.awaits_directory(&hash) {
@@ -77,6 +76,23 @@ impl OfferPaymentHandler<'_> {
         {
             self.link.ping_now();
         }
+    }
+
+    /// One that has been offered has its place, though the diary hears of it only with its state.
+    fn within_diarys_room(&self, mut due: Vec<PaymentHash>) -> Vec<PaymentHash> {
+        let writer = &self.diary.writer;
+        let places = writer.free_places();
+        if places < self.outgoing.len() {
+            let was_offered = |sent: &Outgoing| sent.face.expiry > 0;
+            let untold = self.outgoing.changes(true).filter(|&(number, sent, is_open)| {
+                is_open && was_offered(sent) && writer.print(Subject::Progress(number)).is_none()
+            });
+            let mut free = 0..places.saturating_sub(untold.count());
+            due.retain(|it| {
+                self.outgoing.get(it).is_some_and(was_offered) || free.next().is_some()
+            });
+        }
+        due
     }
 
     /// Whether the payee is at a relay that only the coming directory can list.
