@@ -8,7 +8,7 @@ pub use self::promise::{Promise, Promised};
 use crate::backup::{BackupStart, Bookmark, Generation, Receipt};
 use crate::channel::{HoldWaivers, Open, Presigned, Step};
 use crate::crypto::{DhPublic, Signature, VerifyKey};
-use crate::diary::PageUpload;
+use crate::diary::{PageId, PageUpload};
 use crate::directory::{DirectoryDifference, DirectoryDigests, SignedDirectory};
 use crate::envelope::{Attestation, Challenge, Envelope, GatedReveal};
 use crate::features::Features;
@@ -227,6 +227,8 @@ pub enum ToRelay {
     WaiveClaim(PaymentHash, Signature),
     /// Wrapped, before a `Request`, from a wallet that may have no pass as its relay has ended.
     HadChannel(Box<EarlierChannel>),
+    /// Wrapped, ahead of a revocation. No copy from before that has this page, or a later one.
+    NextPage(PageId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use tallyfern_net::datagram::Outlook;
 use tallyfern_net::{Dial, Event, Limits, Reservations, Switchboard, own_loopback};
 use tallyfern_registrar::{Folder, NewEntry, PassChange};
+use tallyfern_wire::checkpoint::{self, Advance};
 use tallyfern_wire::codec;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::Directory;
@@ -16,6 +17,8 @@ use tallyfern_wire::registrar::{Listed, NumberAnswer, NumbersAsked, Registrar};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc::Receiver;
+use tokio::task::JoinSet;
 
 use super::admin::run;
 use super::spoiled;
@@ -83,7 +86,7 @@ fn spoil_value(book: &rusqlite::Connection, dice: &mut Dice) {
         ("UPDATE numbers SET name = CAST(? AS TEXT)", &bytes),
         ("UPDATE numbers SET lookups_a_day = ?", &number),
         ("UPDATE passes SET tier = ?", &number),
-        ("INSERT INTO seats SELECT holder, 0, 0, ?, 0, 1 FROM passes", &bytes),
+        ("INSERT INTO seats SELECT holder, 0, 0, ?, 0, 1, 0 FROM passes", &bytes),
     ];
     let (statement, value) = dice.of(changes);
     book.execute(statement, [value]).unwrap();
@@ -93,13 +96,23 @@ fn spoil_value(book: &rusqlite::Connection, dice: &mut Dice) {
 /// a fault of the server's. A sound look-up is answered after any other.
 pub fn calls(dice: &mut Dice) -> Option<()> {
     run(async {
-        // The chain's address leads here, and the directory does not list it, so it dials nobody else.
+        // The chain's address leads here, and the relays' to stand-ins, so it dials nobody else.
         let deaf = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
         let (chain, later) = (deaf.local_addr().unwrap().to_string(), (&*POLICY).into());
         let mut ports = Reservations::default();
         let address = ports.any_on(own_loopback()).unwrap().to_string();
-        let directory = Directory { chain, later, ..Directory::clone(&DIRECTORY) };
+        let mut directory = Directory { chain, later, ..Directory::clone(&DIRECTORY) };
+        let mut witnesses = JoinSet::new();
+        for relay in &mut directory.relays {
+            let (switchboard, events) = Switchboard::new();
+            let key = Arc::new(Who::Relay(relay.id.0.into()).seed().link_key());
+            let bound = switchboard.listen("127.0.0.1:0", key, |_| Some(Limits::servers())).await;
+            relay.addresses = vec![bound.unwrap().to_string()];
+            witnesses.spawn(take_checkpoints(switchboard, events));
+        }
         let (dir, folder) = new_folder(&directory, &address);
+        let listed_key = String::from_iter(REGISTRAR_SEED.0.map(|it| format!("{it:02x}")));
+        fs::write(dir.path().join("key"), listed_key).unwrap();
         let token = fs::read_to_string(dir.path().join("token")).unwrap();
         let started = tallyfern_registrar::start(&folder, (Ipv4Addr::LOCALHOST, 0).into());
         let (http, work) = started.await.unwrap();
@@ -123,6 +136,22 @@ pub fn calls(dice: &mut Dice) -> Option<()> {
             is_taken = callers => is_taken,
         }
     })
+}
+
+/// As a relay does. It says nothing of passes.
+async fn take_checkpoints(switchboard: Switchboard, mut events: Receiver<Event>) {
+    while let Some(event) = events.recv().await {
+        match event {
+            Event::Accepted { connection, hello, .. } if hello == checkpoint::HELLO => {
+                switchboard.send(connection, Vec::new())
+            }
+            Event::Frame { connection, bytes } => {
+                let Advance { to, .. } = codec::decode(&bytes).unwrap();
+                switchboard.send(connection, codec::encode(&Some(to)));
+            }
+            _ => {}
+        }
+    }
 }
 
 /// Tells whether it has stored something new.

@@ -108,6 +108,10 @@ impl Writer {
         self.next.volume
     }
 
+    pub fn next_page(&self) -> PageId {
+        self.next
+    }
+
     pub fn ticket(&self) -> Option<Ticket> {
         self.ticket
     }
