@@ -33,6 +33,7 @@ mod month;
 mod moving;
 mod names;
 mod old_disks;
+mod open_bugs;
 mod outages;
 mod outdated;
 mod paying;
