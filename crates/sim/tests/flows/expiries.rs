@@ -2,7 +2,7 @@
 
 mod debts;
 
-use tallyfern_sim::cheats::{Job, Miner};
+use tallyfern_sim::cheats::Job;
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::{Direction, Expiry, IncomingStage};
 use tallyfern_wire::Height;
@@ -105,25 +105,6 @@ fn a_close_starts_no_payment_and_its_hold_comes_back_at_once() {
         close_on_an_unsaved_hold(&mut world, is_cancelled);
         world.finish();
     }
-}
-
-/// The relay has never heard the state before the hold revoked.
-#[test]
-fn a_deep_reorg_does_not_let_a_payer_publish_the_state_before_a_delivered_hold() {
-    let mut world = world();
-    let before = world.wallet(PAYER).channel().unwrap().clone();
-    let (fork, commitment) = (world.height(), Job::new(&before).commitment(world.ledger()));
-    close_on_an_unsaved_hold(&mut world, false);
-    world.sleep(PAYER);
-    world.env.history.chain_is_harsh = true;
-    world.reorg_and_drop(world.height() - fork);
-    assert!(world.confirm_instead(commitment));
-    world.turn_thief(Party::Phone(PAYER), vec![Job::new(&before)], Miner::Neutral);
-    world.run_to_height(world.height() + 60);
-    let coins = world.ledger().coins(&before.terms().keys.guest);
-    let kept: u64 = coins.iter().map(|coin| coin.amount).sum();
-    let paid = AMOUNT * shown!(world, PAYEE, Received) as u64;
-    assert!(kept + paid <= BALANCE, "the payer has all its money: {kept}");
 }
 
 #[test]

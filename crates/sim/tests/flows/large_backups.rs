@@ -78,3 +78,17 @@ fn a_sync_is_unfinished_while_a_backup_is_missing() {
     assert_eq!(world.wallet(FIRM).lasting_obstacle(), None);
     world.finish();
 }
+
+#[test]
+fn a_sync_waits_for_no_backup_once_the_lost_phones_own_close_has_paid() {
+    let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+    world.kill_relay(0);
+    world.close(FIRM).unwrap();
+    world.wake(FIRM);
+    world.run_for(30_000);
+    world.restore_from_seed(FIRM);
+    world.wake(FIRM);
+    world.run_for(60_000);
+    assert!(!world.wallet(FIRM).doubts().is_empty());
+    assert_eq!(world.wallet(FIRM).lasting_obstacle(), None);
+}

@@ -168,6 +168,12 @@ impl Home {
         published.is_some_and(|it| it.standing == Standing::Unanswered)
     }
 
+    /// Whether it has ended with no sign of life from its relay: by the exit, or by a phone's close.
+    pub fn has_ended_alone(&self) -> bool {
+        let published = self.report().and_then(|it| it.ending?.commitment);
+        self.has_exited() || published.is_some_and(|it| it.by == Side::Guest)
+    }
+
     /// Whether this file is to publish a state, which a later copy may have revoked.
     pub fn needs_vouching(&self) -> bool {
         let is_due = self.is_exposed() && self.phase.will_publish() && self.phase.is_unconfirmed();

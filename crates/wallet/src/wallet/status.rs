@@ -146,11 +146,11 @@ impl Wallet {
     }
 
     /// One that had the lost phone's channel, and without whose backup the wallet cannot tell what it
-    /// has paid. One that has ended, or has let the exit be taken, may be gone for good.
+    /// has paid. One that has ended, or whose channel has ended without it, may be gone for good.
     fn relay_whose_backup_is_missed(&self) -> Option<RelayId> {
         self.parts.recovery.unasked_relays().find(|&relay| {
             let homes = || self.parts.channels.homes().filter(|it| it.ticket.relay == relay);
-            (homes().any(Home::is_restored) && !homes().any(Home::has_exited))
+            (homes().any(Home::is_restored) && !homes().any(Home::has_ended_alone))
                 && !self.parts.directory.status(relay).has_ended()
                 && self.doubts_of_history().has(Doubt::SilentRelay(relay))
         })
