@@ -23,7 +23,7 @@ const EASING: f64 = 0.3;
 /// after its start, so quick growth overshoots.
 const GROWTH: (f64, f64) = (0.1, 0.25);
 /// After so many seconds with no queue the limit is far off, and each further one adds this to the growth.
-const HASTE: (f64, f64) = (4.0, 0.03);
+const HASTE: (f64, f64) = (2.0, 0.05);
 const BURST_US: u64 = 50_000;
 /// What a wake starts is never held up, and must not put later wakes off for longer than this.
 const MOST_OWED_MS: u64 = 300;
@@ -123,7 +123,10 @@ impl Limit {
             Level::Queueing | Level::Late => 0.0,
         };
         match level {
-            Level::Late if !was_stopped && self.may_cut_at_ms <= now_ms => {
+            // A rate that has hardly been used says nothing of the network's limit.
+            Level::Late
+                if !was_stopped && self.may_cut_at_ms <= now_ms && recent > self.floor() =>
+            {
                 // A rate that has grown may be far above what has been started yet.
                 self.rate = self.rate.min(recent.max(self.before)) * CUT;
                 self.may_cut_at_ms = now_ms + CUT_EVERY_MS;

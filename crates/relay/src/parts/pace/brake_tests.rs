@@ -169,6 +169,8 @@ fn a_chain_that_is_slow_and_answers_never_puts_it_on() {
 fn the_first_sign_of_a_queue_lowers_the_rate() {
     let mut bench = Bench::warm();
     bench.run(12, Weather { commit_ms: NEVER, ..FAIR });
-    let free = bench.run(5, FAIR);
-    assert!(bench.run(2, Weather { commit_ms: (100, 10), ..FAIR }) < free * 3 / 4);
+    bench.run(5, FAIR);
+    let free = bench.brake.rate().unwrap();
+    bench.run(1, Weather { commit_ms: (100, 10), ..FAIR });
+    assert!(bench.brake.rate().unwrap() < free * 9 / 10);
 }
