@@ -48,7 +48,8 @@ fn an_owed_record_takes_the_relay_again_while_a_direct_try_drags_on() {
     assert!(world.run_until(30_000, |_| dialled.get()));
     world.run_for(1000);
     loses.set(false);
-    assert!(world.run_until(2500, |it| shown!(it, 1, Saved) == 1));
+    let before = shown!(world, 1, TowerAck);
+    assert!(world.run_until(2500, |it| shown!(it, 1, TowerAck) > before));
 }
 
 #[test]
