@@ -40,7 +40,8 @@ pub fn put(
     let stored = phone.store().dated_withdrawal(id)?.map(|(at_ms, _)| Time::from_unix_ms(at_ms));
     let voucher =
         Voucher { names: Names::of_key(key), total: amount + SPLICE_FEE, ..Voucher::default() };
-    voucher.admit(office, token, id, stored.or((!is_new).then(Time::now)))?;
+    let now = token.catch_up(office, phone)?;
+    voucher.admit(office, token, id, stored.or((!is_new).then(|| now.time())), now)?;
     Ok(phone.queue_withdrawal(id, amount, to).map(|()| is_new)?)
 }
 

@@ -132,7 +132,7 @@ async fn put_purse(
     }
     let keep = desk.read(move |office, _| {
         let phone = seat.phone_mut();
-        token.admit_purse(office, phone.wallet(), &wish)?;
+        token.admit_purse(office, phone, &wish)?;
         phone.keep_purse(wish)?;
         Ok(Purses::of(phone.wallet()))
     });
@@ -228,7 +228,8 @@ fn sell(
     if made.is_none() {
         // Before the notes are spent, so that a crash cannot lift a limit.
         let voucher = voucher(phone.fee_from_purse(&order)?);
-        office.transact(|| voucher.admit(office, token, id, None))?;
+        office
+            .transact(|| voucher.admit(office, token, id, None, token.catch_up(office, phone)?))?;
     } else if phone.wallet().paid_in_notes(id).is_none()
         && !status(phone)?.has_failed()
         && let Some(first) = office.get(id.to_le_bytes())?
@@ -239,7 +240,8 @@ fn sell(
     let (code, fee) = (paid.code.to_string(), Units(paid.fee));
     let notes = Notes { code, fee, bound: paid.is_bound, status: status(phone)? };
     office.transact(|| {
-        made.map_or(Ok(()), |made| voucher(paid.fee).put_if_lost(office, token, id, made))?;
+        let now = token.catch_up(office, phone)?;
+        made.map_or(Ok(()), |made| voucher(paid.fee).put_if_lost(office, token, id, made, now))?;
         office.put(id.to_le_bytes(), &notes).map(|()| notes)
     })
 }
