@@ -152,6 +152,13 @@ fn a_standing_queue_is_not_taken_for_jitter() {
 }
 
 #[test]
+fn a_long_jam_is_not_taken_for_the_way() {
+    let mut bench = Bench::warm();
+    bench.run(20, Weather { commit_ms: (700, 2300), ..FAIR });
+    assert_eq!(bench.run(2, Weather { commit_ms: (500, 300), ..FAIR }), 2);
+}
+
+#[test]
 fn a_new_leader_does_not_take_a_queue_for_its_way() {
     assert_eq!(Bench::default().run(3, Weather { commit_ms: (400, 10), ..FAIR }), 2);
 }

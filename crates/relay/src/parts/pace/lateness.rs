@@ -18,8 +18,8 @@ const RESEND_MS: u64 = 200;
 const STANDING_COMMITS: u32 = 8;
 /// Jitter that has ended is forgotten after one or two of these.
 const JITTER_PERIOD_MS: u64 = 4000;
-/// After one or two of these, it is the way that has become longer.
-const WAY_PERIOD_MS: u64 = 8000;
+/// After one or two of these, it is the way that has become longer. A jam must not outlast one.
+const WAY_PERIOD_MS: u64 = 30_000;
 /// And sooner if the line has been stopped for this long, and these many commits in a row are alike.
 const STEADY: (u64, usize) = (4000, 4);
 /// A new leader may have been elected in a queue, and takes its way for no longer than this.
