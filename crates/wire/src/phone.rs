@@ -8,12 +8,12 @@ pub use self::promise::{Promise, Promised};
 use crate::backup::{BackupStart, Bookmark, Generation, Receipt};
 use crate::channel::{HoldWaivers, Open, Presigned, Step};
 use crate::crypto::{DhPublic, Signature, VerifyKey};
-use crate::diary::PageUpload;
+use crate::diary::{PageId, PageUpload};
 use crate::directory::{DirectoryDifference, DirectoryDigests, SignedDirectory};
 use crate::envelope::{Attestation, Challenge, Envelope, GatedReveal};
 use crate::features::Features;
 use crate::forwarding::{Bucket, Forwarding};
-use crate::pass::Allowance;
+use crate::pass::{Allowance, EarlierChannel};
 use crate::payment::{Face, Letter, Notice, SpareKey};
 use crate::peer::Revoked;
 use crate::purse::{Assigned, Assignment, Backing, NoteOffer};
@@ -225,6 +225,10 @@ pub enum ToRelay {
     Together(Vec<PaymentHash>, Extent, Goods),
     /// Signs the early timeout of the published claim lock that begins with this payment.
     WaiveClaim(PaymentHash, Signature),
+    /// Wrapped, before a `Request`, from a wallet that may have no pass as its relay has ended.
+    HadChannel(Box<EarlierChannel>),
+    /// Wrapped, ahead of a revocation. No copy from before that has this page, or a later one.
+    NextPage(PageId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! Dishonest relays, payers and payees against the real wallet, relay and tower.
 
 mod abandoned;
+mod abandoned_payees;
 mod backup_proofs;
 mod backups;
 mod bids;
@@ -29,6 +30,7 @@ mod lost_cover;
 mod lost_records;
 mod moves;
 mod notes;
+mod old_images;
 mod on_payees;
 mod on_payers;
 mod on_records;
@@ -37,6 +39,7 @@ mod own_breaches;
 mod phones;
 mod published_locks;
 mod quotas;
+mod regrouped;
 mod relay_closes;
 mod repeats;
 mod restored_claims;

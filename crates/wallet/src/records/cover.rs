@@ -6,8 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::directory::Directory;
-use tallyfern_wire::groups::GroupStatus;
-use tallyfern_wire::{GroupId, Tag};
+use tallyfern_wire::{GroupId, Tag, upgrade};
 
 /// For one channel. It is stored.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -15,6 +14,9 @@ pub(crate) struct Cover {
     /// How many penalty records a quorum of each group has acknowledged.
     acknowledged: BTreeMap<GroupId, u64>,
     has_gap: bool,
+    /// The directory's, at the channel's last update. The relay took this file for the latest then.
+    #[serde(with = "upgrade::added_since_0_9")]
+    regroupings: u32,
 }
 
 impl Cover {
@@ -22,32 +24,34 @@ impl Cover {
         self.has_gap
     }
 
-    /// The channel's home group must also have what removed groups had. After a removal by force it
-    /// may not.
-    pub fn expected_at(&self, group: GroupId, directory: &Directory, tag: &Tag) -> u64 {
-        let is_there = |&it: &GroupId| {
-            it == group || is_removed(it, directory) && directory.home_group(tag) == group
-        };
-        self.acknowledged.iter().filter(|(it, _)| is_there(it)).map(|(_, records)| records).sum()
+    /// How many records each group must have, with those of removed groups. After a removal by force
+    /// it may not.
+    pub fn expected(&self, directory: &Directory, tag: &Tag) -> BTreeMap<GroupId, u64> {
+        let mut expected = BTreeMap::new();
+        for (&group, records) in &self.acknowledged {
+            *expected.entry(directory.keeper(group, tag)).or_default() += records;
+        }
+        expected
     }
 
-    /// Copies stay where they are, though a group that is added later may become the home.
-    pub fn pass_on(&mut self, directory: &Directory, tag: &Tag) {
-        let removed = self.acknowledged.extract_if(.., |&it, _| is_removed(it, directory));
-        for (_, records) in Vec::from_iter(removed) {
-            *self.acknowledged.entry(directory.home_group(tag)).or_default() += records;
-        }
+    pub fn expected_at(&self, group: GroupId, directory: &Directory, tag: &Tag) -> u64 {
+        self.expected(directory, tag).remove(&group).unwrap_or(0)
     }
 
     pub fn add(&mut self, group: GroupId, records: usize) {
         *self.acknowledged.entry(group).or_default() += records as u64;
     }
 
+    pub fn on_update(&mut self, directory: &Directory) {
+        self.regroupings = directory.regroupings();
+    }
+
+    /// If so, a later copy of this file may have gone by another order of the groups than today's.
+    pub fn is_regrouped(&self, directory: &Directory) -> bool {
+        self.regroupings != directory.regroupings()
+    }
+
     pub fn note_gap(&mut self) {
         self.has_gap = true;
     }
-}
-
-fn is_removed(group: GroupId, directory: &Directory) -> bool {
-    matches!(directory.group_status(group), GroupStatus::Retired { .. })
 }

@@ -2,8 +2,10 @@
 
 mod allowances;
 mod backlogs;
+mod bulletins;
 mod grants;
 mod lags;
+mod memberships;
 mod needs;
 mod outgoing;
 mod samples;
@@ -19,9 +21,11 @@ use tallyfern_wire::{ConnectionId, GroupId, Height, Preimage, Tag, TowerId, diar
 use self::allowances::Allowances;
 pub(crate) use self::allowances::{Cargo, PaidFrom};
 use self::backlogs::Backlogs;
+use self::bulletins::Bulletins;
 pub(crate) use self::grants::GrantRound;
 use self::grants::Grants;
 use self::lags::Lags;
+use self::memberships::Memberships;
 pub(crate) use self::needs::{Need, Prospect};
 pub(crate) use self::outgoing::Haste;
 use self::outgoing::Outgoing;
@@ -41,8 +45,10 @@ pub(crate) struct Towers {
     requests: BTreeMap<(ConnectionId, u32), TowerRequest>,
     allowances: Allowances,
     backlogs: Backlogs,
+    bulletins: Bulletins,
     grants: Grants,
     lags: Lags,
+    memberships: Memberships,
     samples: Samples,
     /// When a quorum last answered a phone.
     served_ms: Option<u64>,
@@ -78,7 +84,7 @@ struct TowerRequest {
     is_late: bool,
 }
 
-stored!(Towers: grants, samples);
+stored!(Towers: grants, memberships, samples);
 
 impl Towers {
     pub fn load(state: &StateView, count: usize, now_ms: u64) -> Result<Self, LoadError> {
@@ -88,8 +94,10 @@ impl Towers {
             requests: BTreeMap::new(),
             allowances: Allowances::default(),
             backlogs: Backlogs::default(),
+            bulletins: Bulletins::default(),
             grants: Grants::load(state)?,
             lags: Lags::default(),
+            memberships: Memberships::load(state)?,
             samples: Samples::load(state)?,
             served_ms: None,
         })
@@ -105,6 +113,14 @@ impl Towers {
 
     pub fn allowances_mut(&mut self) -> &mut Allowances {
         &mut self.allowances
+    }
+
+    pub fn bulletins_mut(&mut self) -> &mut Bulletins {
+        &mut self.bulletins
+    }
+
+    pub fn memberships_mut(&mut self) -> &mut Memberships {
+        &mut self.memberships
     }
 
     pub fn forget_channel(&mut self, tag: &Tag) {

@@ -2,6 +2,8 @@
 
 pub(crate) mod application;
 
+use std::collections::BTreeSet;
+
 use bitcoin::Transaction;
 use tallyfern_channel::closing::{Published, Standing};
 use tallyfern_channel::{Channel, State, Violation};
@@ -17,7 +19,7 @@ use tallyfern_wire::{
 use crate::parts::chain::facts::Facts;
 use crate::parts::stored::Stored;
 use crate::records::debts::Debt;
-use crate::records::home::{Claims, Custody, Home, Line, Next, Undone};
+use crate::records::home::{Claims, Custody, Home, Line, Next, Undone, was_cheated, was_freed};
 use crate::records::incoming::{Incoming, IncomingStage};
 use crate::records::outgoing::{Outgoing, OutgoingStage};
 use crate::records::phase::CloseReport;
@@ -33,6 +35,8 @@ pub(crate) struct ChannelsRecord {
     pub ended: Vec<Home>,
     /// The last line whose close the user has ordered.
     pub last_closed: Option<Line>,
+    /// The relays that have cheated a lost phone, in channels that no restore follows any more.
+    pub past_cheats: BTreeSet<RelayId>,
 }
 
 impl Channels {
@@ -328,6 +332,17 @@ impl Channels {
         self.follow_again(line);
     }
 
+    /// The relays that have cheated in a channel that passes `test`, or in a lost phone's.
+    pub fn cheats(&self, test: fn(&Home) -> bool) -> impl Iterator<Item = RelayId> {
+        let homes =
+            self.ended.iter().filter(move |it| was_cheated(it) && !was_freed(it) && test(it));
+        homes.map(|it| it.ticket.relay).chain(self.past_cheats.iter().copied())
+    }
+
+    pub fn recall_cheat(&mut self, relay: RelayId) {
+        self.edit().past_cheats.insert(relay);
+    }
+
     pub fn recall_ordered_close(&mut self, line: Option<Line>) {
         self.edit().last_closed = self.last_closed.max(line);
     }
@@ -415,9 +430,15 @@ impl Channels {
     }
 
     /// The towers are owed a record of the state that an update has revoked.
-    pub fn on_revoked(&mut self, revoked: &State, secret: &RevocationSecret) {
+    pub fn on_revoked(
+        &mut self,
+        revoked: &State,
+        secret: &RevocationSecret,
+        directory: &Directory,
+    ) {
         let home = self.edit_home();
         home.owe_penalty(revoked, secret);
+        home.cover.on_update(directory);
         home.uncovered.extend((!revoked.locks.is_empty()).then(|| revoked.clone()));
         home.claims = Claims::Untouched;
     }
@@ -458,10 +479,9 @@ impl Channels {
     }
 
     /// A quorum of `group` has the penalty records up to `last`.
-    pub fn on_covered(&mut self, group: GroupId, last: StateNumber, directory: &Directory) {
+    pub fn on_covered(&mut self, group: GroupId, last: StateNumber) {
         let home = self.edit_home();
         let covered: Vec<_> = home.owed.extract_if(.., |it| it.state <= last).collect();
-        home.cover.pass_on(directory, &home.ticket.tag);
         home.cover.add(group, covered.len());
         home.uncovered.retain(|state| state.number > last);
         home.covered_hash = home.covered_hash.then_all(&home.ticket.tag, &covered);

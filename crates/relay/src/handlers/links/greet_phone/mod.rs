@@ -16,18 +16,17 @@ impl GreetPhoneHandler<'_> {
         connection: ConnectionId,
         hello: Hello,
     ) -> Result<(), Violation> {
-        let signed = self.settings.signed_directory.clone();
         let session = &mut self.sessions[&connection];
-        if let Some(signed) = signed.filter(|_| session.lacks_directory(self.settings)) {
+        if self.settings.signed_directory.is_some() && session.lacks_directory(self.settings) {
             // A large network's directory takes a narrow link over 20 s, so payments go first,
             // if they can do without it.
             let is_open = session.tag().is_some_and(|tag| self.channels.open(&tag).is_some());
             let has_towers =
                 hello.question.is_some_and(|it| self.settings.directory.is_serving(it.group));
-            session.tell(&match is_open && has_towers && !hello.restore {
-                true => ToPhone::LaterDirectory,
-                false => ToPhone::Directory(Box::new((*signed).clone())),
-            });
+            match is_open && has_towers && !hello.restore {
+                true => session.tell(&ToPhone::LaterDirectory),
+                false => session.tell_directory(self.settings),
+            }
         }
         if let Some(date) = self.context.date {
             session.tell(&ToPhone::Date(date));
@@ -81,6 +80,7 @@ impl GreetPhoneHandler<'_> {
         if let Some(signed) = self.settings.signed_directory.as_deref() {
             let difference = DirectoryDifference::new(signed.clone(), known);
             session.tell(&ToPhone::DirectoryDifference(difference.into()));
+            session.note_directory_sent(self.settings);
         }
         Ok(())
     }
