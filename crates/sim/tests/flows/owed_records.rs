@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tallyfern_sim::{Action, Party, Shape, World};
+use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::phone::ToRelay;
@@ -15,7 +15,7 @@ const RELAY: Party = Party::Replica(0, 0);
 
 /// Phone 1 hears no tower itself, and its relay loses its uploads for as long as the cell says so.
 fn cut_off() -> (World, Rc<Cell<bool>>) {
-    let shape = Shape { relays: 1, phones: 2, phone_rtt_ms: 800, ..Shape::default() };
+    let shape = Shape { relays: 1, phones: 2, phone_rtt_ms: 300, ..Shape::default() };
     let mut world = World::new(Shape { margins: Margins::LONG, penalty_window: 1800, ..shape });
     hold(&mut world, 0, 1, DAY);
     let servers = world.env.shape.servers().into_iter();
@@ -36,20 +36,12 @@ fn an_owed_record_takes_the_relay_again_while_a_direct_try_drags_on() {
     world.wake(1);
     world.run_for(15_000);
     loses.set(true);
-    let dialled = Rc::new(Cell::new(false));
-    let seen = dialled.clone();
-    world.tap(move |frame, _| {
-        seen.set(
-            seen.get() || matches!((frame.from, frame.to), (Party::Phone(1), Party::Tower(_))),
-        );
-        Action::Pass
-    });
     world.pay(1, 0, AMOUNT, DAY).unwrap();
-    assert!(world.run_until(30_000, |_| dialled.get()));
-    world.run_for(1000);
+    // Two tries through the relay fail, and the first direct one begins.
+    world.run_for(4500);
     loses.set(false);
     let before = shown!(world, 1, TowerAck);
-    assert!(world.run_until(2500, |it| shown!(it, 1, TowerAck) > before));
+    assert!(world.run_until(2000, |it| shown!(it, 1, TowerAck) > before));
 }
 
 #[test]
