@@ -1,7 +1,8 @@
 //! Bringing a phone's channel to rest, and inviting the phone to splice it.
 
 use tallyfern_channel::Channel;
-use tallyfern_wire::{ConnectionId, Tag};
+use tallyfern_wire::tower::Fill;
+use tallyfern_wire::{ConnectionId, Tag, TowerId};
 
 use crate::borrows::InviteSpliceHandler;
 use crate::effects::Timer;
@@ -9,6 +10,14 @@ use crate::parts::channels::Unconfirmed;
 use crate::parts::sessions::Splice;
 
 impl InviteSpliceHandler<'_> {
+    pub fn on_filled(&mut self, tower: TowerId, tag: Tag, fill: Fill) {
+        let group = self.settings.directory.tower(tower).map(|it| it.group);
+        let phone = self.channels.phone_of(&tag).filter(|_| self.channels.open(&tag).is_some());
+        if let Some((phone, group)) = phone.zip(group) {
+            self.sessions.note_fill(phone, tag, ((group, tower), fill));
+        }
+    }
+
     pub fn consider_splice(&mut self, connection: ConnectionId) {
         let session = &self.sessions[&connection];
         let Some(tag) =
@@ -26,7 +35,11 @@ impl InviteSpliceHandler<'_> {
         let is_given_up =
             |it: &Unconfirmed| it.tx.is_none() || (session.wants_splice() && !it.is_in_a_block());
         let is_wanted = match self.channels.open(&tag) {
-            Some(_) => session.wants_splice() || self.room().wanted_room(connection).is_some(),
+            Some(_) => {
+                session.wants_splice()
+                    || self.room().wanted_room(connection).is_some()
+                    || self.room().renews_filled(connection)
+            }
             None => self
                 .channels
                 .splices_of(session.phone(), tag, self.chain)
@@ -60,7 +73,7 @@ impl InviteSpliceHandler<'_> {
                 self.context.now_ms,
             )
         {
-            if self.room().may_renew_worn(connection) {
+            if self.room().may_renew_worn(connection) || self.room().renews_filled(connection) {
                 self.liquidity
                     .note_renewal(self.chain.height(), self.settings.directory.relays.len());
             }

@@ -3,7 +3,7 @@
 use tallyfern_wire::Tag;
 use tallyfern_wire::limits::SLOW_LINK_MS;
 use tallyfern_wire::phone::ToPhone;
-use tallyfern_wire::tower::Ticket;
+use tallyfern_wire::tower::{Fill, Ticket};
 
 use super::Session;
 use crate::parts::channels::Offered;
@@ -69,6 +69,21 @@ impl Session {
 
     pub fn put_splice_off(&mut self, now_ms: u64) {
         self.splice = Splice::NotBefore(now_ms + SPLICE_RETRY_MS);
+    }
+
+    /// Whether no splice is under way, or must come first.
+    pub fn may_start_claims(&self) -> bool {
+        matches!(self.splice, Splice::NotBefore(_)) && !self.must_renew()
+    }
+
+    /// Whether its towers will soon be full, unless its channel is spliced.
+    pub fn should_renew(&self) -> bool {
+        self.fill.is_some()
+    }
+
+    /// Whether they have room left for little more than that splice.
+    pub fn must_renew(&self) -> bool {
+        self.fill == Some(Fill::SevenEighths)
     }
 
     /// The phone has answered its greeting, and that with no `Request`.

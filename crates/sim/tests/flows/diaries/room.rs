@@ -1,6 +1,6 @@
 //! A merchant's own sales fill the room that its diary has at the towers.
 
-use tallyfern_tower::Quotas;
+use tallyfern_tower::{Quotas, Store};
 use tallyfern_wallet::phone::Obstacle;
 
 use super::*;
@@ -102,19 +102,69 @@ fn a_diary_that_is_full_at_one_group_goes_on_at_the_next() {
     assert_eq!(shown!(world, OWNER, Received), BUYERS.len() * SALES);
 }
 
-/// As a wallet of 0.9.0 could be left, or one whose shared room others have taken in its sleep.
+/// As a wallet of 0.9.0 could be left: towers have no room for its pages, not even a grant.
+fn with_pages_refused() -> World {
+    let mut world = market(3);
+    sell(&mut world, OTHER, 1);
+    for store in (0..3).map(|tower| world.tower_store(tower)) {
+        let grants = store.range(b"Z".to_vec()..b"[".to_vec()).map(|it| (it.unwrap().0, None));
+        store.write(&grants.collect()).unwrap();
+    }
+    set_quotas(&mut world, Quotas { relay_bytes: 0, ..Quotas::UNLIMITED });
+    stay(&mut world, OWNER);
+    world
+}
+
 #[test]
 fn a_merchant_whose_pages_are_refused_is_told_why_and_can_leave() {
-    let mut world = market(3);
-    BUYERS.into_iter().for_each(|buyer| sell(&mut world, buyer, 1));
-    // It has not heard that the room is short, and claims more than its grant can hold.
-    world.env.shape.tower_quotas.relay_bytes = 0;
-    world.restart_towers();
-    stay(&mut world, OWNER);
+    let mut world = with_pages_refused();
     world.wake(OWNER);
     world.run_for(60_000);
     assert!(!world.wallet(OWNER).is_diary_stored(), "the case is not reached");
     assert_eq!(world.wallet(OWNER).obstacle(), Some(Obstacle::DiaryFull));
     world.leave(OWNER).unwrap();
     assert!(world.run_until(300_000, |world| world.wallet(OWNER).holdings().total() == 0));
+}
+
+/// A firm that has only its grant pays wages until its diary is full.
+fn firm_with_full_diary() -> World {
+    let mut world = market(3);
+    hold(&mut world, OWNER, BUYERS[1], DAY);
+    set_quotas(&mut world, Quotas { relay_bytes: 0, ..Quotas::UNLIMITED });
+    hold(&mut world, OWNER, OTHER, DAY);
+    let (invoice, memo) = (world.wallet(OTHER).invoice(), "x".repeat(140));
+    let first = Order { id: 0, invoice, amount: PRICE, memo, expiry: DAY };
+    let wages = (1000..2000).map(|id| Order { id, ..first.clone() }).collect();
+    world.with_wallet(OWNER, |wallet| wallet.pay_all(wages)).unwrap();
+    (0..3).for_each(|_| stay(&mut world, OWNER));
+    assert_eq!(world.wallet(OWNER).obstacle(), Some(Obstacle::DiaryFull));
+    world
+}
+
+#[test]
+fn a_full_diary_still_shows_an_old_image_up() {
+    let mut world = firm_with_full_diary();
+    let image = world.image(OWNER);
+    [BUYERS[1], OWNER].into_iter().for_each(|phone| stay(&mut world, phone));
+    assert_eq!(shown!(world, OWNER, Delivered), 1);
+    world.kill_relay(0);
+    world.run_image(OWNER, image);
+    world.close(OWNER).unwrap();
+    stay(&mut world, OWNER);
+    assert_eq!(crate::closers(&world), [], "it publishes a revoked state");
+}
+
+#[test]
+fn a_firm_whose_open_wages_fill_its_diary_is_restored_and_withdraws() {
+    let mut world = firm_with_full_diary();
+    restore_and_reopen(&mut world);
+    assert!(withdraws(&mut world), "the withdrawal waits");
+}
+
+#[test]
+#[should_panic(expected = "it cannot leave")]
+fn a_merchant_whose_withdrawal_waits_for_room_can_leave() {
+    let mut world = with_pages_refused();
+    assert!(!withdraws(&mut world), "the case is not reached");
+    world.leave(OWNER).expect("it cannot leave");
 }
