@@ -52,7 +52,7 @@ Each figure is one run, on a machine whose other cores were busy. The new builds
 | Two slow hosts, seed 23 | 0 | 21 |
 | `--limit 10800`, seed 25 | 33, and 2 untold | 35 |
 | The same with the longer period | 0 | 28.8 |
-| `--no-loss`, seed 26 | Not run | |
+| `--no-loss`, seed 26 | 0 | 6 |
 
 In the run that missed 33, a leader took 800 ms for its way after 13 s of jam, and went on into a full network. The changes for payers and for verdicts were not left out alone on the rig.
 
