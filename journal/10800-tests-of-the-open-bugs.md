@@ -7,7 +7,7 @@ Independent tests of 0.9.0 found more bugs than this release fixes. The rest are
 **The others have none yet.**
 
 - The dead ports, the firewall, the wrong MTU and the odd networks need a packet filter, and so root.
-- Most faults of `deploy` need a host that is dead or takes no logins, which a rehearsal cannot play.
+- Most faults of `deploy` need a host that is dead or takes no logins.
 - The payroll of 65,536 rows and the lost wake-up take over a minute.
 - The dashboard's faults were seen in a browser, and most need processes that stall in a rhythm.
 
