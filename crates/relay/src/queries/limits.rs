@@ -81,7 +81,9 @@ impl LimitsQuery<'_> {
     ) -> Option<Barrier> {
         let barrier = self.check_income(payee, amount)?;
         let (record, _) = self.members.passes().limiting(&payee, &self.settings.directory)?;
-        let could_accept = self.fits(payee, record, amount, record.leeway().ceiling(backed_at));
+        let leeway = record.leeway();
+        let could_accept = amount <= leeway.largest_sale(backed_at)
+            && self.fits(payee, record, amount, leeway.ceiling(backed_at));
         (goods == Goods::Kept || !could_accept).then_some(barrier)
     }
 

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) const CLOCK_SLACK_MS: u64 = 5 * 60_000;
 /// Two clocks of one boot drift apart by less between syncs, and a reboot parts them by more.
 const STEADY_MS: u64 = 10_000;
+/// A reading that was worked out from an earlier one can be a little ahead of the next true one.
+const ROUNDING_MS: u64 = 1000;
 
 /// A reading of the device's boot clock, which nobody can set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,7 +24,9 @@ impl Boot {
 
     /// `None` if the device has certainly started again.
     fn since(self, earlier: Self) -> Option<u64> {
-        self.uptime_ms.checked_sub(earlier.uptime_ms).filter(|_| self.id == earlier.id)
+        let is_same =
+            self.id == earlier.id && earlier.uptime_ms <= self.later_by(ROUNDING_MS).uptime_ms;
+        is_same.then(|| self.uptime_ms.saturating_sub(earlier.uptime_ms))
     }
 
     pub(crate) fn later_by(self, ms: u64) -> Self {
@@ -131,6 +135,13 @@ mod tests {
             assert_eq!(elapsed(Some(1), Some(1), wall, 5), Some(Measured(3 * HOUR_MS)));
         }
         assert_eq!(elapsed(Some(1), Some(1), 900, 5), Some(Presumed(3 * HOUR_MS)));
+    }
+
+    #[test]
+    fn a_reading_that_is_a_millisecond_behind_the_last_is_no_reboot() {
+        let at = |uptime_ms| Clocks::new(100 * HOUR_MS, Some(Boot::new(Some(1), uptime_ms)));
+        assert_eq!(at(50 * HOUR_MS - 1).since(at(50 * HOUR_MS)), Some(Measured(0)));
+        assert_eq!(at(50 * HOUR_MS - 1).uptime_since(at(50 * HOUR_MS)), 0);
     }
 
     #[test]

@@ -31,10 +31,15 @@ impl Default for Leeway {
 }
 
 impl Leeway {
+    /// The largest sale that she can have accepted, in notes that were first backed at this height.
+    pub fn largest_sale(&self, backed_at: Height) -> Amount {
+        let since = self.earlier.iter().filter(|&&(until, _)| backed_at <= until);
+        since.fold(self.believed, |most, &(_, limit)| most.max(limit))
+    }
+
     /// The most that she can come to have by notes that were first backed at this height.
     pub fn ceiling(&self, backed_at: Height) -> Amount {
-        let since = self.earlier.iter().filter(|&&(until, _)| backed_at <= until);
-        match since.fold(self.believed, |most, &(_, limit)| most.max(limit)) {
+        match self.largest_sale(backed_at) {
             0 => 0,
             limit => limit.saturating_add(self.fitted),
         }

@@ -283,3 +283,46 @@ fn what_was_paid_after_a_suspension_is_refunded_though_it_follows_its_payee() {
     assert_eq!(world.wallet(TRADER).relay(), RelayId(0));
     assert_eq!((shown!(world, 0, Delivered), shown!(world, 0, Refunded)), (1, 1));
 }
+
+#[test]
+fn a_sale_that_no_wallet_could_have_accepted_takes_no_room_from_an_accepted_one() {
+    let (mut world, mut operator) = market(Shape::default());
+    operator.give(&mut world, 2, "firm");
+    world.withdraw(TRADER, BALANCE - 20_000).unwrap();
+    world.wake(TRADER);
+    pass_blocks(&mut world, 10);
+    sync(&mut world, TRADER);
+    let limit = 50_000;
+    hear_of(&mut world, |world| operator.limit_balance(world, limit));
+    assert!(in_channel(&world, TRADER) < limit / 2, "twice her limit has room for the sale");
+    modify_app(&mut world);
+    assert_eq!(gain_by_unaccepted(&mut world, 2, limit + 1), 0);
+    assert_eq!(gain_by_unaccepted(&mut world, 2, limit), limit);
+}
+
+#[test]
+fn a_trader_who_is_restored_while_her_relay_is_down_accepts_no_sale_that_it_would_hold_up() {
+    let (mut world, operator) = market(Shape::default());
+    hear_of(&mut world, |world| operator.suspend(world, TRADER, true));
+    world.kill_relay(1);
+    world.restore_from_seed(TRADER);
+    world.wake(TRADER);
+    pass_blocks(&mut world, 10);
+    world.sleep(TRADER);
+    world.start_relay(1);
+    pass_blocks(&mut world, 10);
+    let code = tender(&mut world, 0, PRICE);
+    assert!(world.accept_notes(TRADER, &code).is_err());
+}
+
+/// A limit counts as heard only at a step of her channel, and a restored wallet calls every sale accepted.
+#[test]
+#[should_panic = "a suspended wallet is paid"]
+fn an_idle_trader_that_knows_of_her_suspension_gets_no_new_notes() {
+    let (mut world, operator) = market(Shape::default());
+    operator.suspend(&mut world, TRADER, true);
+    sync(&mut world, TRADER);
+    pass_blocks(&mut world, 10);
+    modify_app(&mut world);
+    assert_eq!(gain_by_unaccepted(&mut world, 0, PRICE), 0, "a suspended wallet is paid");
+}

@@ -34,6 +34,11 @@ impl AcceptProofHandler<'_> {
             let over_cap = AcceptError::OverCap { amount, unconfirmed, cap };
             return Err(if is_reserved { AcceptError::OtherKey } else { over_cap }.into());
         }
+        // Its relay holds it to the limit that the lost phone had heard of.
+        let has_forgotten_pass = self.recovery.generation > 0 && self.funds.allowance.is_none();
+        if has_forgotten_pass && self.directory.pass_rules().is_some() {
+            return Err(AcceptError::NotReady.into());
+        }
         let awaited = unconfirmed.saturating_add(self.accepted.awaited(self.incoming, true));
         self.money().check_sale(amount.saturating_add(awaited)).map_err(AcceptError::Barred)?;
         for note in &mut notes {
