@@ -152,6 +152,13 @@ fn a_standing_queue_is_not_taken_for_jitter() {
 }
 
 #[test]
+fn a_long_jam_is_not_taken_for_the_way() {
+    let mut bench = Bench::warm();
+    bench.run(20, Weather { commit_ms: (700, 2300), ..FAIR });
+    assert_eq!(bench.run(2, Weather { commit_ms: (500, 300), ..FAIR }), 2);
+}
+
+#[test]
 fn a_new_leader_does_not_take_a_queue_for_its_way() {
     assert_eq!(Bench::default().run(3, Weather { commit_ms: (400, 10), ..FAIR }), 2);
 }
@@ -169,6 +176,8 @@ fn a_chain_that_is_slow_and_answers_never_puts_it_on() {
 fn the_first_sign_of_a_queue_lowers_the_rate() {
     let mut bench = Bench::warm();
     bench.run(12, Weather { commit_ms: NEVER, ..FAIR });
-    let free = bench.run(5, FAIR);
-    assert!(bench.run(2, Weather { commit_ms: (100, 10), ..FAIR }) < free * 3 / 4);
+    bench.run(5, FAIR);
+    let free = bench.brake.rate().unwrap();
+    bench.run(1, Weather { commit_ms: (100, 10), ..FAIR });
+    assert!(bench.brake.rate().unwrap() < free * 9 / 10);
 }
