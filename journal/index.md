@@ -222,6 +222,14 @@ by their words, so one that has several subjects stands under only one of them.
 - [9540](9540-a-merchant-kept-from-the-short-way.md) A merchant kept from the short way
 - [9541](9541-why-saved-has-a-tail.md) Why *saved* has a tail
 - [9610](9610-checking-the-release.md) Checking 0.9.0 before its release
+- [10003](10003-a-repeated-key-in-a-bulk-call.md) A repeated key in a bulk call
+- [10103](10103-a-busy-payees-old-verdicts.md) A busy payee's old verdicts
+- [10202](10202-a-full-mailbox-refunded-saved-payments.md) A full mailbox refunded saved payments
+- [10400](10400-a-preimage-waits-for-its-commit.md) A preimage waits for its commit
+- [10406](10406-a-blank-lock-ended-before-its-payment.md) A blank lock ended before its payment
+- [10407](10407-a-short-wake-ate-the-time-to-collect.md) A payer's short wake ate the payee's time to collect
+- [10500](10500-a-notice-says-what-has-passed.md) A notice says what has passed
+- [10505](10505-a-proposal-outlived-a-suspension.md) A proposal outlived its payer's suspension
 
 ## Closes and the chain
 
@@ -297,6 +305,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [8040](8040-bids-follow-the-paid-price.md) Bids follow the price that was paid
 - [9010](9010-twelve-seeds-traced.md) Twelve seeds, traced
 - [9100](9100-three-seeds-of-a-sweep.md) Three seeds of a sweep
+- [10401](10401-a-close-starts-no-payment.md) A close starts no payment
 
 ## Towers
 
@@ -465,6 +474,11 @@ by their words, so one that has several subjects stands under only one of them.
 - [9461](9461-three-round-trips-at-full-size.md) Three round trips at full size
 - [9502](9502-dialling-a-silent-tower.md) Dialling a silent tower
 - [9661](9661-the-last-full-size-run.md) The last full-size run of 0.9.0
+- [10303](10303-received-waits-for-three-towers.md) *Received* waits for three towers: built, and not landed
+- [10404](10404-a-refill-lacked-the-newest-claims.md) A refilled tower lacked the newest claims
+- [10408](10408-a-busy-channel-filled-its-quota.md) A busy channel filled its quota at the towers
+- [10700](10700-a-revocation-that-no-page-followed.md) A revocation that no page followed
+- [10703](10703-a-new-tower-got-sleepers-expelled.md) A new tower got sleeping phones expelled
 
 ## Restores and diaries
 
@@ -647,6 +661,15 @@ by their words, so one that has several subjects stands under only one of them.
 - [9070](9070-a-restored-close-lost-its-fee.md) A restored close lost its fee for a moment
 - [9220](9220-a-record-with-deposed-leaders.md) A record with deposed leaders, and with witnesses
 - [9634](9634-a-registrar-tells-its-book-from-a-backup.md) A registrar tells its book from a backup
+- [10009](10009-a-paid-key-was-called-rejected.md) A key that was paid was called rejected
+- [10011](10011-event-numbers-of-the-successor.md) A superseded file used its successor's event numbers
+- [10300](10300-a-state-that-no-page-could-hold.md) A state that no page could hold
+- [10301](10301-a-refund-before-the-diary-was-read.md) A restored wallet handed money back before it had read its diary
+- [10302](10302-a-full-diary-froze-its-wallet.md) A full diary froze its wallet
+- [10304](10304-a-restored-victim-stayed-with-its-cheat.md) A restored victim stayed with the relay that had cheated it
+- [10405](10405-a-large-backup-never-arrived.md) A large backup never arrived
+- [10508](10508-customers-of-an-ended-relay-got-no-pass.md) The customers of an ended relay got no pass
+- [10605](10605-a-token-spent-its-limit-again-after-a-restore.md) A token spent its limit again after a restore
 
 ## Wallets and apps
 
@@ -699,6 +722,8 @@ by their words, so one that has several subjects stands under only one of them.
 - [8251](8251-a-date-from-the-relay.md) The history takes its date from the relay
 - [9190](9190-a-statement-says-what-it-may-lack.md) A statement says what it may lack
 - [9632](9632-a-library-for-cheap-phones.md) A library for cheap phones
+- [10008](10008-replace-paid-both-withdrawals.md) `--replace` paid both withdrawals
+- [10601](10601-only-the-calendar-reads-the-wall-clock.md) Only the calendar reads the wall clock
 
 ## Trade
 
@@ -791,6 +816,26 @@ by their words, so one that has several subjects stands under only one of them.
 - [9440](9440-passes-that-no-phone-carries.md) Passes that no phone carries
 - [9582](9582-a-firm-at-ten-times-its-size.md) A firm at ten times its size
 - [9631](9631-a-pass-is-checked-before-a-payroll.md) A pass is checked before a payroll, and three other answers
+- [10001](10001-the-relays-vouch-for-the-registrars-book.md) The relays vouch for the registrar's book
+- [10004](10004-the-registrar-cut-its-callers-off.md) The registrar cut its callers off
+- [10006](10006-rows-above-a-payrolls-heading.md) Rows above a payroll's heading
+- [10007](10007-a-backup-under-the-latest-log.md) A registrar's backup under the latest log
+- [10010](10010-several-events-called-an-order-paid.md) Several events called one order paid
+- [10012](10012-a-polled-daemon-stood-still.md) A daemon that was polled stood still
+- [10013](10013-a-restored-traders-pass.md) A restored trader's pass
+- [10014](10014-a-rounded-reading-was-a-reboot.md) A rounded reading of the boot clock was a reboot
+- [10015](10015-what-the-tests-of-the-fixes-left-open.md) What the tests of the fixes left open
+- [10402](10402-notes-accepted-twice.md) A restored trader accepted the same notes twice
+- [10403](10403-a-missed-ticket-accepted-again.md) A missed ticket was accepted again
+- [10501](10501-no-limit-takes-an-accepted-sale.md) No limit takes an accepted sale
+- [10503](10503-a-purse-over-the-days-limit.md) A purse over the day's limit was filled in part
+- [10504](10504-a-daemon-never-heard-of-a-new-policy.md) A daemon never heard of a new policy
+- [10506](10506-seats-follow-the-relays-reports.md) The registrar's seats follow the relays' reports
+- [10507](10507-in-force-only-after-every-census.md) A suspension was said to be in force, and was not
+- [10600](10600-a-deadline-from-a-fast-clock.md) A trader was told a deadline that was hours too late
+- [10602](10602-a-repeated-order-was-paid-twice.md) An order that was repeated after a restore was paid twice
+- [10604](10604-a-tills-repeat-was-refused.md) A till's repeat was refused though its sale was accepted
+- [10701](10701-todays-order-of-the-groups.md) Today's order of the groups was taken for where things are
 
 ## Trunks and funds
 
@@ -896,6 +941,11 @@ by their words, so one that has several subjects stands under only one of them.
 - [9343](9343-slow-seeds.md) Why slow seeds miss the 30 s
 - [9383](9383-no-fundings-for-towers.md) Towers are sent no fundings
 - [9441](9441-a-code-that-needs-no-coverage.md) A code that needs no coverage
+- [10200](10200-a-check-that-what-is-saved-fits-the-coins.md) A check that what is saved fits the coins
+- [10201](10201-credit-between-relays.md) Credit between relays
+- [10203](10203-a-retired-relay-ran-out-of-fees.md) A retired relay ran out of fees
+- [10502](10502-a-limit-froze-a-wallets-own-money.md) A limit froze a wallet's own money
+- [10702](10702-an-abandoned-relay-kept-its-locks.md) An abandoned relay kept its trunk locks
 
 ## Replication and storage
 
@@ -1027,6 +1077,11 @@ by their words, so one that has several subjects stands under only one of them.
 - [9501](9501-servers-ahead-of-crowds.md) Servers ahead of crowds
 - [9521](9521-leaders-that-stay-and-go-home.md) Leaders that stay, and go home
 - [9630](9630-what-the-0-9-0-archives-hold.md) What the archives of 0.9.0 hold
+- [10002](10002-a-number-was-stored-as-another.md) A number was stored as another
+- [10005](10005-a-full-disk-stopped-every-look-up.md) A full disk stopped every look-up
+- [10101](10101-a-brake-in-place-of-the-door.md) A brake in place of the door
+- [10509](10509-a-days-limit-lasted-six-hours.md) A day's limit lasted six hours
+- [10603](10603-a-job-stored-other-callers-payments.md) A job stored other callers' payments before their charges
 
 ## Links
 
@@ -1089,6 +1144,8 @@ by their words, so one that has several subjects stands under only one of them.
 - [9522](9522-hellos-that-a-start-dropped.md) Hellos that a start dropped
 - [9542](9542-a-beat-that-waits-for-commits.md) A beat that waits for commits
 - [9581](9581-what-a-phones-datagrams-are.md) What a phone's datagrams are
+- [10100](10100-the-jam-on-one-machine.md) The jam on one machine
+- [10102](10102-what-waiting-costs.md) What waiting costs
 
 ## Speed and load
 
@@ -1279,6 +1336,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [6008](6008-the-fuzzer-stopped-at-an-empty-field.md) The fuzzer stopped at an empty field
 - [6703](6703-stricter-judges.md) Stricter judges
 - [9635](9635-one-audit-and-one-judge.md) One audit and one judge
+- [10290](10290-floats-wait-for-a-tester.md) Floats wait for a tester
 
 ## Code and docs
 
