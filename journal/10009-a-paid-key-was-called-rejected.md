@@ -9,3 +9,4 @@
 **Fix.** An order whose id another copy has used, or may yet use, ends as `elsewhere`. That is every order of a superseded file. `rejected` stays for a file that is restored in place and has read a whole diary without that id.
 
 **Tests.** `a_superseded_file_does_not_call_an_order_rejected_that_its_successor_has_repeated`, and the one for a restore in place beside it.
+`a_restore_knows_an_id_that_has_ended_while_its_file_was_read_only` waited for `rejected` on a superseded file, and now waits for `elsewhere`. What it then asserts is unchanged.

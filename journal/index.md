@@ -1261,6 +1261,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9000](9000-code-for-old-programs.md) The code that only served old programs
 - [9161](9161-a-directory-that-changes-live.md) A directory that changes while the nodes run
 - [9421](9421-where-new-phones-go.md) Where new phones go, and a payer that never left
+- [10800](10800-tests-of-the-open-bugs.md) Tests of the bugs that stay open
 
 ## Upgrades and formats
 

@@ -109,7 +109,7 @@ fn assert_a_restore_does_not_pay(shell: &Shell, wallet: &str, bob: &str) {
 }
 
 #[test]
-fn a_restore_knows_an_id_that_was_rejected_while_its_file_was_read_only() {
+fn a_restore_knows_an_id_that_has_ended_while_its_file_was_read_only() {
     let shell = Shell::new();
     let _up = shell.up(SMALL_CLUSTER);
     let bob = shell.alice_and_bob();
@@ -117,7 +117,7 @@ fn a_restore_knows_an_id_that_was_rejected_while_its_file_was_read_only() {
     restore(&shell, "spare");
     eventually(|| {
         let said = shell.feed("wallet sync -w alice", "");
-        (shell.statuses("alice") == ["rejected"]).then_some(()).ok_or(format!("{said:?}"))
+        (shell.statuses("alice") == ["elsewhere"]).then_some(()).ok_or(format!("{said:?}"))
     });
     restore(&shell, "alice");
     assert_a_restore_does_not_pay(&shell, "alice", &bob);
