@@ -50,11 +50,10 @@ impl KeepCoverHandler<'_> {
         }
     }
 
-    /// It saves nothing more, and what it has saved needs no letter.
+    /// A retired relay still delivers its notes, however long it is down, and gives its idle credit
+    /// back as any peer does.
     fn is_gone(&self, relay: RelayId) -> bool {
-        let status = self.settings.directory.status(relay);
-        status == RelayStatus::Abandoned
-            || (status.has_ended() && self.peers.link_to(relay).is_none())
+        self.settings.directory.status(relay) == RelayStatus::Abandoned
     }
 
     /// As it was last read, with all that has been promised since.

@@ -143,7 +143,7 @@ impl Grants {
         old.kept.plus(forgotten).at_most(unused).at_least(unused.without(new.open)).minus(new.kept)
     }
 
-    /// For a peer that has ended.
+    /// For a peer that is abandoned.
     pub fn void(&mut self, relay: RelayId) {
         if self.has_reported(relay) {
             let granted = self.of(relay).totals.granted;

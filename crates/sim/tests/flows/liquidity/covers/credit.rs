@@ -126,3 +126,22 @@ fn a_purse_of_tiny_bound_notes_ties_up_little_more_than_it_is_worth() {
     let needed = world.leader_status(1).liquidity.needed;
     assert!(notes > 100 && needed < 150_000, "{notes} notes keep {needed}");
 }
+
+#[test]
+fn a_retired_peer_that_is_down_keeps_the_coins_behind_its_bound_notes() {
+    let mut world = rich_and_poor(10_000_000);
+    world.keep_purse(BUYER, 1_000_000, 100_000, Some(TRADER)).unwrap();
+    visit(&mut world, BUYER);
+    let code = world.pay_from_purse(BUYER, TRADER, 1_000_000).unwrap();
+    world.accept_notes(TRADER, &code).unwrap();
+    world.set_status(0, RelayStatus::Retired);
+    run_blocks(&mut world, 10);
+    world.kill_relay(0);
+    run_blocks(&mut world, 4);
+    assert!(world.leader_status(1).liquidity.needed >= 1_000_000, "the notes' coins are free");
+    let wages = fill(&mut world, FIRM, WORKER);
+    world.start_relay(0);
+    run_blocks(&mut world, 5);
+    collect(&mut world, WORKER, wages);
+    collect(&mut world, TRADER, 1_000_000);
+}
