@@ -7,7 +7,6 @@ Each family of fixes had an independent test on real processes. This lists the f
 | Find | New | Cause | Suggested rule |
 | --- | --- | --- | --- |
 | A payee's new channel takes other payments' cover, and 500,000 were refunded | No | `stake_coins.rs` opens a channel for any phone with a letter. The cover keeps 3,000 for it, and the opening takes 61,198 | Keep an opening's cost for each payee that may have no channel |
-| A trader got a tenth of an accepted sale | Yes | `is_gone` in `keep_cover.rs` voids a retired peer's credit whenever it has no link, though its bound notes still need letters | For a retired peer, void only the idle part |
 | After the upgrade, one sleeper's payment stopped a relay's new payments | Yes | `Placed` starts empty, so room that 0.9.0 counted on counts as lacking | Fill it at the upgrade |
 | A lapsed purse of 800,000 kept 1,400,000 | Yes | `largest_purse` only rises | Take it from the purses that stand |
 | Forty payments of 50 kept 140,000 | No | The fee is kept for each payment, up to the count of phones | Count payees |

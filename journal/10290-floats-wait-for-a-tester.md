@@ -8,4 +8,6 @@ It has three things, each with an entry of its own inside the patch:
 - **Payments that follow a payee:** her next relay refuses her if it could not cover them.
 - **A trunk's host insists** though its guest asks in each block, which had stranded covered payments in full meshes.
 
+It also stops one payer's waiting offers from tying up more credit than his balance. It narrows `a_sale_is_paid_however_little` and gives the meshes 100 blocks to settle for 80, and nobody has checked either.
+
 Its wire variants 49, 50, 61 and 62, and its prefixes, must be checked against those that have landed since.

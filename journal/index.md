@@ -663,6 +663,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9634](9634-a-registrar-tells-its-book-from-a-backup.md) A registrar tells its book from a backup
 - [10009](10009-a-paid-key-was-called-rejected.md) A key that was paid was called rejected
 - [10011](10011-event-numbers-of-the-successor.md) A superseded file used its successor's event numbers
+- [10015](10015-what-the-tests-of-the-fixes-left-open.md) What the tests of the fixes left open
 - [10300](10300-a-state-that-no-page-could-hold.md) A state that no page could hold
 - [10301](10301-a-refund-before-the-diary-was-read.md) A restored wallet handed money back before it had read its diary
 - [10302](10302-a-full-diary-froze-its-wallet.md) A full diary froze its wallet
@@ -824,7 +825,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [10012](10012-a-polled-daemon-stood-still.md) A daemon that was polled stood still
 - [10013](10013-a-restored-traders-pass.md) A restored trader's pass
 - [10014](10014-a-rounded-reading-was-a-reboot.md) A rounded reading of the boot clock was a reboot
-- [10015](10015-what-the-tests-of-the-fixes-left-open.md) What the tests of the fixes left open
+- [10207](10207-a-retired-peers-notes-lost-their-coins.md) A retired peer's notes lost their coins
 - [10402](10402-notes-accepted-twice.md) A restored trader accepted the same notes twice
 - [10403](10403-a-missed-ticket-accepted-again.md) A missed ticket was accepted again
 - [10501](10501-no-limit-takes-an-accepted-sale.md) No limit takes an accepted sale
