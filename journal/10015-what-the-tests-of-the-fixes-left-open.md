@@ -23,8 +23,14 @@ Six bounds in tests of poor relays fell, and two tests went. The tester listed e
 
 Both are new. The jam that they replaced was worse, so the brake stays. `sick_leaders.rs` allows 7.5 and 8 s where it allowed 3 and 5, and `unanswered.rs` 12 hellos for 6. With the door's tests went the only one, above the line's own, of a deadline that passes a crowd.
 
+## An abandoned relay's waivers
+
+A payee that had settled a payment with a relay that was then abandoned collected it again: 25,000 became 50,000, for about half of the payees whose wakes were cut. It came with [10702](10702-an-abandoned-relay-kept-its-locks.md). Her wallet declines a repeat only if it is `known_to_relay`, which a settled state does not set.
+The change stays, as nobody loses more by it. On 0.9.0 she has the money once and the buyer is refunded, so the relay's loss is the same, and traders whose wakes were merely cut went unpaid. Declining would only bring that refund back. The right answer is that her new relay takes the preimage and credits her nothing.
+
 ## The diary
 
+- A bulletin has no grant, so towers refuse it once their shared room is full, and an old image then forfeits its channel as on 0.9.0. It should be charged to its channel's grant.
 - `withhold_grants` now leaves diaries' grants alone, so its six callers no longer cover a relay that withholds all grants.
 - A full wallet asks only two groups for room, and `leave` is refused behind a withdrawal that waits for room.
 - An app of 0.9.0 that restores a diary with pieces goes on from an earlier state, and its upgrade does not read the diary again.
