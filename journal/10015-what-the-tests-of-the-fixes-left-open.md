@@ -31,6 +31,8 @@ The change stays, as nobody loses more by it. On 0.9.0 she has the money once an
 ## The diary
 
 - A bulletin has no grant, so towers refuse it once their shared room is full, and an old image then forfeits its channel as on 0.9.0. It should be charged to its channel's grant.
+- A second restore uses up the room that a full diary keeps for its way out. The test of refused pages now deletes grants by hand, and no longer covers a wallet that outgrows its grant.
+- `Cover::regroupings` is set only by an update, so after any regrouping a new channel's close asks every group. It should be set at the opening.
 - `withhold_grants` now leaves diaries' grants alone, so its six callers no longer cover a relay that withholds all grants.
 - A full wallet asks only two groups for room, and `leave` is refused behind a withdrawal that waits for room.
 - An app of 0.9.0 that restores a diary with pieces goes on from an earlier state, and its upgrade does not read the diary again.

@@ -1204,6 +1204,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9580](9580-a-large-relay-and-a-lossy-storm.md) A large relay, and a storm that loses packets
 - [9660](9660-the-takeover-and-the-brake-at-full-size.md) The takeover and the towers' brake at full size
 - [9662](9662-the-final-check.md) The final check of 0.9.0
+- [10016](10016-what-the-first-fixes-cost-the-storm.md) What the first fixes cost the storm
 
 ## Operating
 
