@@ -133,6 +133,7 @@ class MarketJudge:
             "too little time": sale["way"] == "short",
             "collected already": self.received(sale) > 0,
             "cap of": sale["way"] == "open",
+            "has promised": sale["way"] == "open",
             "its order has": any(it["start"] < end for it in self.rivals(sale)),
             "restore": self.moved(trader, RESTORES, 0 if is_in_notes else sale["start"], end),
             "no channel": self.moved(trader, ("close", *RESTORES), end - 30, end),

@@ -146,9 +146,13 @@ impl From<Error> for Refusal {
                 | PayError::UpdateNeeded(_),
             ) => Code::NotReady,
             Error::Pay(_) | Error::Funds(FundsError::Key) => Code::Invalid,
-            Error::Accept(AcceptError::NotReady | AcceptError::TooMany | AcceptError::Clock) => {
-                Code::NotReady
-            }
+            Error::Accept(
+                AcceptError::NotReady
+                | AcceptError::TooMany
+                | AcceptError::TooManyNotes
+                | AcceptError::OverFloat { .. }
+                | AcceptError::Clock,
+            ) => Code::NotReady,
             Error::NoTicket(cause) if cause.may_come() => Code::NotReady,
             Error::Accept(_) | Error::NoTicket(_) | Error::TooLateToCancel(_) => Code::Invalid,
             Error::Purse(PurseError::Empty | PurseError::Short(_) | PurseError::NoChange(_)) => {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 pub use self::promise::{Promise, Promised};
 use crate::backup::{BackupStart, Bookmark, Generation, Receipt};
 use crate::channel::{HoldWaivers, Open, Presigned, Step};
+use crate::credit::Credit;
 use crate::crypto::{DhPublic, Signature, VerifyKey};
 use crate::diary::{PageId, PageUpload};
 use crate::directory::{DirectoryDifference, DirectoryDigests, SignedDirectory};
@@ -23,7 +24,8 @@ use crate::{
     ReleaseToken, RevocationHash, RevocationSecret, StateNumber, Tag, TowerId,
 };
 
-/// The one reason for `OpenRefused` that a wallet acts on.
+/// A wallet acts on these two reasons for `OpenRefused`.
+pub const NO_COVER: &str = "the relay could not deliver the payments that wait for this phone";
 pub const HAS_CHANNEL: &str = "this phone has a channel with the relay already";
 
 /// What one datagram holds of a hello with offers and its stand-in together.
@@ -229,6 +231,10 @@ pub enum ToRelay {
     HadChannel(Box<EarlierChannel>),
     /// Wrapped, ahead of a revocation. No copy from before that has this page, or a later one.
     NextPage(PageId),
+    /// Asks for coins to be set aside for so much in open notes, and gives back any beyond that.
+    AskFloat(Amount),
+    /// Ahead of a `Request` for a first channel: these payments will follow the phone here.
+    Expect(Credit),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -361,6 +367,10 @@ pub enum ToPhone {
     Successes(Tag, StateNumber, Vec<Signature>),
     /// This is the channel's first group, and only its second would take a claim now.
     Stalled(GroupId),
+    /// Answers `AskFloat`: coins are set aside for so much in notes that expire by this height.
+    Float(Amount, Height),
+    /// In the greeting of a relay that no longer serves: the payments that will follow the phone.
+    Following(Credit),
 }
 
 /// How much of a sale the letters are that a payee names together.

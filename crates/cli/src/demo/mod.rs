@@ -140,9 +140,10 @@ async fn story(cluster: &Cluster, registrar: &Folder, narrator: Narrator) -> any
     alice.visit_for_delivery(id).await?;
 
     say("\n5. A sale with both phones offline. Alice never comes back.")?;
+    bob.phone.set_note_cap(PURSE)?;
+    bob.visit().await?;
     alice.fill_purse(PURSE).await?;
     let code = alice.pay_from_purse(at_the_stall)?;
-    bob.phone.set_note_cap(PURSE)?;
     let due = bob.phone.wallet().balance().spendable + bob.accept(&code)?;
     bob.visit_until(|wallet| wallet.balance().spendable >= due).await
 }

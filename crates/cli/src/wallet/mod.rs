@@ -215,7 +215,7 @@ async fn move_money(mut online: Online<'_>, command: &Command, input: &str) -> a
         Command::Purse(options @ purse::Purse { keep: Some(keep), .. }) => {
             options.fill(online, keep).await
         }
-        Command::Till(purse::Till { cap: Some(cap), .. }) => purse::set_cap(online, cap),
+        Command::Till(purse::Till { cap: Some(cap), .. }) => purse::set_cap(online, cap).await,
         Command::AllowOrders(options) => allowing::allow(online, options),
         Command::Name(options) => names::change(&mut online.phone, options, printer),
         &Command::TimeToCollect(collecting::Options { time: Some(wish), .. }) => {

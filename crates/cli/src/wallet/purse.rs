@@ -47,7 +47,7 @@ pub struct Purse {
 }
 
 #[derive(Args)]
-#[command(mut_arg("wait", |it| it.hide(true)), after_help = "Example:\n  tallyfern wallet till --cap 10000")]
+#[command(after_help = "Example:\n  tallyfern wallet till --cap 10000")]
 pub struct Till {
     /// The most to have accepted in open notes and not yet collected. A cheat can spend those twice. It is 0 at first.
     #[arg(long, value_name = "AMOUNT", allow_negative_numbers = true)]
@@ -97,6 +97,7 @@ pub enum PurseLine {
     Till {
         cap: Amount,
         unconfirmed: Amount,
+        float: Amount,
     },
     Withheld {
         id: Id,
@@ -159,11 +160,13 @@ impl PurseLine {
                 "Warning: {} will not arrive, as the buyer spent its notes twice. The proof: {proof}",
                 with_memo(money(amount), memo)
             ),
-            Self::Till { cap, unconfirmed } => write!(
+            Self::Till { cap, unconfirmed, float } => write!(
                 f,
-                "This wallet accepts up to {} in open notes, and has {} unconfirmed.",
+                "This wallet accepts up to {} in open notes, and has {} unconfirmed. \
+                 Its relay has promised to deliver {} more.",
                 money(cap),
-                money(unconfirmed)
+                money(unconfirmed),
+                money(float)
             ),
             Self::Withheld { id } => write!(
                 f,
@@ -204,7 +207,7 @@ pub fn show_till(wallet: &Wallet, printer: &Printer) {
         }));
     }
     let (cap, unconfirmed) = (wallet.note_cap(), wallet.holdings().unconfirmed);
-    printer.line(&Line::Purse(PurseLine::Till { cap, unconfirmed }));
+    printer.line(&Line::Purse(PurseLine::Till { cap, unconfirmed, float: wallet.note_float() }));
 }
 
 impl Purse {
@@ -244,9 +247,14 @@ impl Purse {
     }
 }
 
-pub fn set_cap(Online { mut phone, printer, .. }: Online, cap: &TypedAmount) -> anyhow::Result<()> {
-    phone.set_note_cap(printer.worth(cap)?)?;
-    show_till(phone.wallet(), printer);
+/// With no coverage the cap is stored all the same, and the next sync asks the relay for its float.
+pub async fn set_cap(mut online: Online<'_>, cap: &TypedAmount) -> anyhow::Result<()> {
+    online.phone.set_note_cap(online.printer.worth(cap)?)?;
+    if online.phone.wallet().note_float() != online.phone.wallet().note_cap() {
+        online.until(Needs::RelayAndChain, Phone::is_up_to_date).await?.ok();
+        online.finish().await;
+    }
+    show_till(online.phone.wallet(), online.printer);
     Ok(())
 }
 

@@ -250,6 +250,13 @@ impl Accept {
                  already. That is over this wallet's cap of {cap}, which `till --cap` sets"
             );
         }
+        if let Err(Error::Accept(AcceptError::OverFloat { amount, left })) = answer {
+            let [amount, left] = [amount, left].map(|it| printer.money(it));
+            anyhow::bail!(
+                "{refusal}: these open notes are worth {amount}, and this wallet's relay has promised \
+                 to deliver only {left} more. A sync asks it for as much as the cap"
+            );
+        }
         let accepted = answer.context(refusal)?;
         // The sale's own event tells nothing of the clock.
         let is_other = |it: &Event| !matches!(it, Event::Accepted { .. } | Event::Funded { .. });

@@ -171,6 +171,10 @@ impl Shard {
         if needs.breached.contains(&relay) || needs.cheaters.contains(&phone) {
             self.wallet(phone);
         }
+        if needs.traders.contains(&phone) {
+            self.open_till(phone);
+            self.turn(phone, false);
+        }
         let payment_key = || self.common.shape.phone_seed(phone).payment_key();
         let replays = needs.replayers.contains(&phone).then(|| Replays::new(payment_key()));
         let handset = self.handset(phone);

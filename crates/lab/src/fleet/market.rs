@@ -96,9 +96,15 @@ impl Shard {
         Some(paid.ok()?.code)
     }
 
+    /// Follow it with a turn.
+    pub fn open_till(&mut self, phone: Phone) {
+        self.wallet(phone).set_note_cap(Amount::MAX).ok();
+    }
+
     pub fn scan(&mut self, Sale { id, to, .. }: Sale, code: &SealedTender) {
         let now_ms = self.now_ms();
-        self.wallet(to).set_note_cap(Amount::MAX).ok();
+        // A phone that was lost has no cap.
+        self.open_till(to);
         let line = match self.handset(to).accept(now_ms, code) {
             Ok(it) => {
                 let cutoff = self

@@ -102,6 +102,8 @@ pub struct Needs {
     pub cheaters: BTreeSet<Phone>,
     pub replayers: BTreeSet<Phone>,
     pub lost: BTreeSet<Phone>,
+    /// They need their floats before the first sale.
+    pub traders: BTreeSet<Phone>,
 }
 
 /// A commitment of a phone's channel that has confirmed.

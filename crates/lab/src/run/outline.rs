@@ -78,6 +78,7 @@ impl Outline {
                 Event::Restart { phone, disk: Disk::Empty } => _ = outline.needs.lost.insert(phone),
                 Event::Breach { relay, .. } => _ = outline.needs.breached.insert(relay),
                 Event::Cheat { phone } => _ = outline.needs.cheaters.insert(phone),
+                Event::Sale(sale) => _ = outline.needs.traders.insert(sale.to),
                 Event::Replay { phone } => _ = outline.needs.replayers.insert(phone),
                 Event::Reorg { depth } => outline.deepest_reorg = outline.deepest_reorg.max(depth),
                 Event::Delay { from, to, .. } => outline.separate(&[from], &[to], world),

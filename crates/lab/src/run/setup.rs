@@ -51,6 +51,9 @@ pub(super) async fn set_up(
     control.set_block_ms(Some(set_up_block(world).as_millis() as u64)).await?;
     open_channels(run).await?;
     let phones = fleet.prepare(&outline.needs).await?;
+    if !outline.needs.traders.is_empty() {
+        fleet.round(Guests::Draining(outline.needs.traders.iter().copied().collect())).await?;
+    }
     if outline.deepest_reorg > 0 {
         // No reorg of the script may undo the set-up.
         control.mine(outline.deepest_reorg).await?;

@@ -19,6 +19,11 @@ pub(crate) struct Inflow {
 }
 
 impl Inflow {
+    /// For a promise that nobody can be asked to give back.
+    pub fn promised(credit: Credit) -> Self {
+        Self { letters: Credit::NONE, credit, drawn: credit }
+    }
+
     /// For all that is saved.
     pub fn firm(&self) -> Tally {
         cost(self.letters.with(self.drawn))

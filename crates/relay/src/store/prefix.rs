@@ -14,6 +14,7 @@ pub enum Prefix {
     Credits = 0xc0,
     Grants = 0xc1,
     PlacedRoom = 0xc2,
+    Floats = 0xc4,
     /// The leader's directory. Its driver writes this and the next.
     Directory = b'*',
     Reloads = b'/',

@@ -66,7 +66,7 @@ impl World {
                 Event::Saved { id, hash, .. } if !history.notes.contains_key(hash) => {
                     open.extend(history.orders.get(id).map(|order| (*hash, order.to)));
                 }
-                Event::Accepted { memo, .. } => {
+                Event::Accepted { memo, .. } | Event::Funded { memo, .. } => {
                     open.extend(history.notes.iter().filter_map(|(hash, tenders)| {
                         let tender = tenders.iter().find(|it| it.memo == *memo)?;
                         Some((*hash, history.orders.get(&tender.id)?.to))

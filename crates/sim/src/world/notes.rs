@@ -24,6 +24,14 @@ impl World {
         self.with_wallet(phone, |wallet| wallet.keep_purse(wish))
     }
 
+    /// Sets the trader's cap, and has her sync for her float. She is then asleep.
+    pub fn open_till(&mut self, phone: usize, cap: Amount) {
+        self.with_wallet(phone, |wallet| wallet.set_note_cap(cap)).expect("she is not read-only");
+        self.wake(phone);
+        assert!(self.run_until(120_000, |it| it.wallet(phone).is_synced()), "she gets no answer");
+        self.sleep(phone);
+    }
+
     pub(crate) fn end_purses(&mut self, phone: usize) {
         for wish in self.wallet(phone).purse_wishes().to_vec() {
             // A wallet that is read-only fills none.

@@ -41,7 +41,7 @@ fn wallet_at(world: &mut World, number: usize, relay: u16) -> (Handset, Channel)
 impl Buyer {
     fn new(is_bound: bool) -> Self {
         let mut world = World::new(Shape { phones: 3, ..shape(3) });
-        world.with_wallet(PAYEE, |wallet| wallet.set_note_cap(WORTH)).unwrap();
+        world.open_till(PAYEE, WORTH);
         let ((phone, channel), key) = (wallet_at(&mut world, 0, 0), SignKey::new(Secret([8; 32])));
         let offer = NoteOffer {
             face: Face { hash: NOTE.hash(), amount: WORTH, expiry: world.height() + FAR },

@@ -389,10 +389,9 @@ fn a_sale_in_notes_that_comes_meanwhile_is_paid_whole() {
     at_every_stage(1, |scene, _| {
         scene.lose_coverage();
         let world = &mut scene.world;
-        world.keep_purse(PAYER, 20_000, 300, None).unwrap();
+        world.keep_purse(PAYER, 20_000, 300, Some(PAYEE)).unwrap();
         visit(world, PAYER);
         let code = world.pay_from_purse(PAYER, PAYEE, 7000).unwrap();
-        world.with_wallet(PAYEE, |wallet| wallet.set_note_cap(Amount::MAX)).unwrap();
         world.accept_notes(PAYEE, &code).unwrap();
         visit(world, PAYER);
         visit(world, PAYEE);

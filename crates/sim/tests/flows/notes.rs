@@ -22,7 +22,7 @@ const BLOCKS: Height = 200;
 fn market(bound_to: Option<usize>) -> World {
     let mut world = World::new(Shape::default());
     for trader in [TRADER, NEIGHBOUR] {
-        world.with_wallet(trader, |wallet| wallet.set_note_cap(PURSE)).unwrap();
+        world.open_till(trader, PURSE);
     }
     world.keep_purse(BUYER, PURSE, BLOCKS, bound_to).unwrap();
     sync(&mut world, BUYER);
@@ -122,7 +122,7 @@ fn a_buyer_submits_notes_that_the_trader_never_scanned_and_refills_his_purse() {
 #[test]
 fn open_notes_over_the_cap_are_refused_and_come_back_if_the_buyer_withholds_them() {
     let mut world = market(None);
-    world.with_wallet(TRADER, |wallet| wallet.set_note_cap(PRICE - 1)).unwrap();
+    world.open_till(TRADER, PRICE - 1);
     let code = world.pay_from_purse(BUYER, TRADER, PRICE).unwrap();
     assert!(matches!(world.accept_notes(TRADER, &code), Err(AcceptError::OverCap { .. })));
     assert_eq!(world.with_wallet(BUYER, |wallet| wallet.withhold_sale(0)), Ok(true));
@@ -311,7 +311,7 @@ fn a_trader_neither_moves_nor_leaves_with_notes_that_she_has_yet_to_submit() {
 fn on_the_narrowest_link_letters_go_before_the_purse_and_a_sale_arrives_in_time() {
     let shape = Shape { phone_rtt_ms: 3000, phone_kbit_s: Some(8), ..Shape::default() };
     let mut world = World::new(shape);
-    world.with_wallet(TRADER, |wallet| wallet.set_note_cap(PURSE)).unwrap();
+    world.open_till(TRADER, PURSE);
     crate::hold(&mut world, NEIGHBOUR, BUYER, crate::LONG);
     let wish = PurseWish { blocks: 1000, ..PurseWish::of(PURSE) };
     world.with_wallet(BUYER, |wallet| wallet.keep_purse(wish)).unwrap();

@@ -264,7 +264,7 @@ fn a_sale_that_lacks_a_note_is_left_alone_and_holds_nothing_up() {
     world.keep_purse(FAR, 5000, 200, None).unwrap();
     visit(&mut world, FAR);
     let largest = *world.wallet(FAR).purses()[0].notes.last().unwrap();
-    world.with_wallet(NEAR, |wallet| wallet.set_note_cap(largest)).unwrap();
+    world.open_till(NEAR, largest);
     let code = world.pay_and_forget(FAR, NEAR, largest).unwrap();
     world.accept_notes(NEAR, &code).unwrap();
     let price = largest + 100;

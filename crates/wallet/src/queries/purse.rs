@@ -1,11 +1,13 @@
 //! Which notes the wallet has, lacks and must ask its relay about.
 
+use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::purse::{Assignment, MAX_NOTES};
 use tallyfern_wire::{Amount, PaymentHash};
 
 use crate::borrows::PurseQuery;
 use crate::parts::purse::asks::Ask;
+use crate::parts::purse::float_ask::{FloatAsk, FloatNeed};
 use crate::parts::purse::till::Taking;
 use crate::parts::purse::{Purse, Submission};
 use crate::records::note::PurseId;
@@ -128,6 +130,31 @@ impl<'a> PurseQuery<'a> {
         assignments.chain(self.purses.all.iter().filter_map(of_purse)).collect()
     }
 
+    pub fn float_need(&self) -> FloatNeed {
+        let left = self.till.float_at(self.relays.relay).map_or(0, |it| it.left);
+        FloatNeed { cap: self.till.cap, awaited: self.accepted.awaited(self.incoming, false), left }
+    }
+
+    /// `None` if the float is as the cap calls for, or this session has had the relay's answer.
+    pub fn float_to_ask_for(&self) -> Option<FloatNeed> {
+        let float = self.till.float_at(self.relays.relay);
+        (self.till.cap > 0 || float.is_some()).then_some(())?;
+        let session = self.link.session().filter(|it| it.is_trading())?;
+        (!self.conversation().is_visiting() && self.ownership.check_writer().is_ok())
+            .then_some(())?;
+        let need = self.float_need();
+        // The longest note can then be accepted after two weeks with no coverage.
+        let far = self.last_height.map_or(0, |it| it.height()) + MAX_EXPIRY_BLOCKS / 2 * 3;
+        let is_met = float.is_some_and(|it| it.granted <= need.wanted() && it.until >= far)
+            && need.left.saturating_add(need.awaited) >= need.cap;
+        let is_news = match session.float {
+            FloatAsk::Unsent => true,
+            FloatAsk::Unanswered(_) => false,
+            FloatAsk::Answered(last) => last != need,
+        };
+        (is_news && !is_met).then_some(need)
+    }
+
     /// Whether a sync has yet to lock, submit or collect notes.
     pub fn has_work(&self) -> bool {
         let may_wait = |ask| {
@@ -137,6 +164,8 @@ impl<'a> PurseQuery<'a> {
             })
         };
         !self.asks().iter().all(may_wait)
+            || self.float_to_ask_for().is_some()
+            || self.link.session().is_some_and(|it| matches!(it.float, FloatAsk::Unanswered(_)))
             || self.purses.wishes.iter().any(|wish| !self.missing(wish).is_empty())
     }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tallyfern_wire::pass::Barrier;
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::payment::ticket::TicketError;
-use tallyfern_wire::purse::TenderError;
+use tallyfern_wire::purse::{MAX_AWAITED_NOTES, TenderError};
 use tallyfern_wire::sale::{Bill, Slip};
 use tallyfern_wire::{Amount, RelayId, upgrade};
 
@@ -105,6 +105,15 @@ pub enum AcceptError {
     NotReady,
     #[error("{MAX_ACCEPTED} accepted payments wait already; sync to collect them")]
     TooMany,
+    #[error(
+        "a relay delivers at most {MAX_AWAITED_NOTES} waiting notes whole; sync to collect them"
+    )]
+    TooManyNotes,
+    #[error(
+        "these open notes are worth {amount}, and this wallet's relay has promised to deliver only \
+         {left} more. A sync asks it for as much as the cap"
+    )]
+    OverFloat { amount: Amount, left: Amount },
 }
 
 impl Accepted {

@@ -100,6 +100,7 @@ impl Wallet {
             ToPhone::PageUncarried(request) => {
                 self.parts.diary_calls.on_page_uncarried(request, &self.parts.context)
             }
+            ToPhone::Following(it) => self.parts.search.note_following(it),
             ToPhone::Halted => self.parts.leave_old_disks().on_relay_halted(),
             ToPhone::ReportedUnclaimed(by, hash, expiry) => {
                 self.parts.leave_old_disks().on_report(by, hash, expiry)
@@ -125,11 +126,10 @@ impl Wallet {
             ToPhone::Promise(hash, it) => _ = self.parts.get_ticket().on_promise(hash, *it),
             ToPhone::Backing(backing) => self.parts.purse().on_backing(*backing),
             ToPhone::BackingWaits(hash) => self.parts.purse().on_backing_put_off(&hash),
+            ToPhone::Float(granted, until) => self.parts.purse().on_float(granted, until),
             ToPhone::Assigned(answer) => self.parts.purse().on_assigned(*answer),
             ToPhone::Behind => self.parts.leave_old_disks().on_relay_behind(),
-            ToPhone::LastRevoked(state, secret) => {
-                self.parts.take_welcome().on_last_revoked(state, secret)
-            }
+            ToPhone::LastRevoked(at, it) => self.parts.take_welcome().on_last_revoked(at, it),
             ToPhone::Ticket(ticket) => self.parts.link.talk().application.keep_ticket(*ticket),
             ToPhone::Open(message) => return self.parts.open_channel().on_open(*message),
             ToPhone::OpenRefused(reason) => self.parts.open_channel().on_open_refused(&reason),
@@ -139,8 +139,8 @@ impl Wallet {
                 self.parts.suspect_close().suspect_close()
             }
             ToPhone::LastSecret(it) => self.parts.link.talk().application.keep_last_secret(it),
-            ToPhone::Farewell(payout, signature) => {
-                return self.parts.move_funds().on_farewell(payout, signature);
+            ToPhone::Farewell(payout, it) => {
+                return self.parts.move_funds().on_farewell(payout, it);
             }
             ToPhone::Closing => self.parts.close_channel().begin_closing(false),
             ToPhone::Step(step) => return self.parts.update_channel().on_relays_step(*step),

@@ -162,6 +162,7 @@ impl Wallet {
         self.parts.end_payment().drop_lapsed_offers();
         self.parts.purse().fill_purses();
         self.parts.purse().ask_about_notes();
+        self.parts.purse().ask_for_float();
         self.parts.offer_payment().offer_payments();
         self.parts.presign_update().presign();
 

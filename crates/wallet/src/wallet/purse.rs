@@ -89,6 +89,12 @@ impl Wallet {
         self.parts.till.cap
     }
 
+    /// How much more in open notes its relay has promised to deliver. Each sync raises that towards the cap.
+    pub fn note_float(&self) -> Amount {
+        self.parts.notes().float_need().left
+    }
+
+    /// A higher cap counts from the next sync, at which the relay sets coins aside for it.
     pub fn set_note_cap(&mut self, cap: Amount) -> Result<(), ReadOnly> {
         self.check_writer().map(|()| self.parts.till.set_cap(cap))
     }

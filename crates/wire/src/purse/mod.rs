@@ -27,6 +27,8 @@ use crate::{Amount, Height, PaymentHash, RefundToken, RelayId, ReleaseHash, code
 /// In one backing, and so in one sale.
 pub const MAX_PURSE_NOTES: usize = 64;
 pub const MAX_PURSES: usize = 8;
+/// So many notes of sales that are not yet whole can a relay show one payee: eight full purses.
+pub const MAX_AWAITED_NOTES: usize = 512;
 /// In all the purses that a wallet keeps. A channel's reserve pays for the return of so many.
 pub const MAX_NOTES: usize = 380;
 /// After its notes' expiry, so that the loser of a double spend who wakes late still gets the proof.

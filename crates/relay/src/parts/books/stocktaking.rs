@@ -14,7 +14,7 @@ use tallyfern_wire::{Amount, PaymentHash, PhoneId, Tag};
 use super::{Account, Books};
 use crate::parts::amends::Amends;
 use crate::parts::channels::{ChannelRecord, Phase};
-use crate::parts::mail::{Grants, Mail, Mailboxes, summand};
+use crate::parts::mail::{Floats, Grants, Mail, Mailboxes, summand};
 use crate::parts::payments::{Payment, Payments};
 use crate::parts::utxos::{FEE_COIN, OwnCoin};
 use crate::parts::withdrawals::{most_to_withdraw, to_keep};
@@ -138,7 +138,11 @@ impl Stocktaking {
             held: held.into_values().collect(),
             notes,
             count,
-            letters: letters.into_values().chain(grants.all().filter_map(|it| it.duty())).collect(),
+            letters: letters
+                .into_values()
+                .chain(grants.all().filter_map(|it| it.duty()))
+                .chain(Floats::load(state)?.duty())
+                .collect(),
             // The relay recalls it for a withdrawal.
             idle_credit: 0,
             lent: loans.map(|entry| entry.map(|(_, loan)| loan)).sum::<Result<_, _>>()?,

@@ -1,5 +1,6 @@
 //! Every phone's mailbox. A letter's record changes only through the steps here.
 
+mod floats;
 mod grants;
 mod index;
 mod names;
@@ -19,6 +20,7 @@ use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RelayId, Tag};
 
+pub(crate) use self::floats::{Float, Floats};
 pub(crate) use self::grants::Grants;
 pub(crate) use self::index::summand;
 use self::index::{MailIndex, filed_face};
@@ -46,10 +48,11 @@ pub(crate) struct Mailboxes {
     leftovers: Leftovers,
     totals: totals::Totals,
     grants: Grants,
+    floats: Floats,
     placed: Placed,
 }
 
-stored!(Mailboxes: table, index, namesakes, set_aside, refunded, grants, placed);
+stored!(Mailboxes: table, index, namesakes, set_aside, refunded, grants, floats, placed);
 
 impl Mailboxes {
     pub fn load(
@@ -73,6 +76,7 @@ impl Mailboxes {
                 leftovers: Leftovers::default(),
                 totals: totals::Totals::default(),
                 grants: Grants::load(state)?,
+                floats: Floats::load(state)?,
                 placed: Placed::load(state)?,
             },
             survey,
@@ -96,6 +100,14 @@ impl Mailboxes {
     /// The letters from each relay.
     pub fn by_origin(&self) -> impl Iterator<Item = Tally> {
         self.index.by_origin()
+    }
+
+    pub fn floats(&self) -> &Floats {
+        &self.floats
+    }
+
+    pub fn floats_mut(&mut self) -> &mut Floats {
+        &mut self.floats
     }
 
     pub fn grants(&self) -> &Grants {

@@ -58,7 +58,9 @@ impl Payments {
     }
 
     fn largest_purse(&self, relay: RelayId) -> Amount {
-        let all = Size::as_sale(self.index.notes_bound_at(relay).amount);
+        let all = Size::as_sale(
+            self.index.notes_bound_at(relay).amount + self.index.in_notes_sold_at(relay),
+        );
         self.credits.table.get(&relay).map_or(all, |it| it.largest_purse.min(all))
     }
 
@@ -118,7 +120,7 @@ impl Payments {
     pub fn take_report(&mut self, relay: RelayId) -> Option<Draws> {
         self.take_report_if(relay, |told, now| {
             idle_in(now).is_well_under(idle_in(told))
-                || now.open.is_well_under(told.open)
+                || !now.open.holds(told.open)
                 || now.largest_note != told.largest_note
         })
     }

@@ -8,7 +8,7 @@ use tallyfern_wire::payment::Face;
 use tallyfern_wire::{Amount, PaymentHash, PhoneId, RelayId};
 
 use super::expiries::Expiries;
-use super::record::Payment;
+use super::record::{Draw, Payment};
 use crate::invariants::{Broken, holds};
 use crate::plan::{SMALL, Size, class_of, largest_in};
 use crate::store::{Indexer, Lists, LoadError, Prefix, Sums, stored};
@@ -27,6 +27,8 @@ enum Sum {
     RoomLacking(RelayId),
     /// By the relay of their one payee.
     BoundNotes(RelayId),
+    /// Those that are spent, and undecided.
+    SoldNotes(RelayId),
 }
 
 /// What the indexes need to know of one payment.
@@ -38,6 +40,7 @@ pub(super) struct Entry {
     is_undecided: bool,
     is_unspent_note: bool,
     bound_at: Option<RelayId>,
+    is_in_a_sale: bool,
 }
 
 impl Entry {
@@ -49,6 +52,7 @@ impl Entry {
             is_undecided: payment.outcome().is_none(),
             is_unspent_note: payment.unspent_note().is_some(),
             bound_at: payment.unspent_note().and_then(|it| it.binding).map(|it| it.relay),
+            is_in_a_sale: payment.draw == Draw::InASale && payment.outcome().is_none(),
         }
     }
 
@@ -60,6 +64,7 @@ impl Entry {
         let is_large = self.is_undecided && Size::bare(amount).cap > SMALL.cap;
         let sums =
             sums.chain(is_large.then(|| Sum::OfSize(to, Reverse(*class_of(amount).start()))));
+        let sums = sums.chain(self.is_in_a_sale.then_some(Sum::SoldNotes(self.relay)));
         sums.chain(self.bound_at.map(Sum::BoundNotes)).map(move |sum| (sum, amount))
     }
 }
@@ -160,6 +165,10 @@ impl PaymentIndex {
             .map(|it| Sum::OfSize(Some(relay), Reverse(it)));
         let over = self.sums.range(first..=last).filter(|&it| largest_in(it) > amount);
         over.map(|it| it.amount).sum()
+    }
+
+    pub fn in_notes_sold_at(&self, relay: RelayId) -> Amount {
+        self.sums.get(Sum::SoldNotes(relay)).amount
     }
 
     pub fn notes_bound_at(&self, relay: RelayId) -> Tally {

@@ -29,7 +29,7 @@ use self::deliveries::Deliveries;
 use self::doubts::Doubts;
 use self::index::{Entry, PaymentIndex};
 pub(crate) use self::offered::{Destination, Inquiry, Offered};
-use self::record::NoteState;
+use self::record::{Draw, NoteState};
 pub(crate) use self::record::{Payment, PaymentStatus};
 use self::spending::Spendings;
 use self::totals::{Summand, Totals};
@@ -287,13 +287,13 @@ impl Payments {
     pub fn redirect(&mut self, hash: &PaymentHash, to: RelayId, notice: Box<Notice>) -> &Payment {
         self.change(hash, |it| {
             it.was_taken_before = it.was_taken();
-            (it.payee_relay, it.notice, it.has_no_draw) = (to, Some(notice), true)
+            (it.payee_relay, it.notice, it.draw) = (to, Some(notice), Draw::None)
         })
     }
 
     /// For a bound note that has just been given its notice.
     pub fn keep_draw(&mut self, hash: &PaymentHash) {
-        self.change(hash, |it| it.has_no_draw = false);
+        self.change(hash, |it| it.draw = Draw::InASale);
     }
 
     /// For a payment that is held. One between two of this relay's phones takes no trunk.

@@ -65,9 +65,19 @@ pub(crate) struct Payment {
     /// A relay took a notice of it before its last notice was made.
     #[serde(with = "upgrade::added_since_0_9")]
     pub(super) was_taken_before: bool,
-    /// It was saved before its payee's relay was known, so that has set nothing aside for it.
     #[serde(with = "upgrade::added_since_0_9")]
-    pub(super) has_no_draw: bool,
+    pub(super) draw: Draw,
+}
+
+/// On the credit that its payee's relay has granted.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) enum Draw {
+    #[default]
+    Own,
+    /// It was saved before its payee's relay was known, so that has set nothing aside for it.
+    None,
+    /// A bound note that is spent. The cap for its whole sale stays drawn until it is decided.
+    InASale,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -125,7 +135,7 @@ impl Payment {
             _room_lacking: <_>::default(),
             counted_in: None,
             was_taken_before: false,
-            has_no_draw: false,
+            draw: Draw::Own,
         }
     }
 
@@ -184,7 +194,7 @@ impl Payment {
 
     /// The relay whose credit it draws on, until that has answered its notice.
     pub(super) fn draws_on(&self) -> Option<RelayId> {
-        (self.notice.is_some() && !self.has_no_draw).then_some(self.payee_relay)
+        (self.notice.is_some() && self.draw != Draw::None).then_some(self.payee_relay)
     }
 
     pub fn marks(&self) -> Marks {
@@ -193,7 +203,7 @@ impl Payment {
             is_note: self.is_note(),
             was_taken: self.was_taken(),
             backed_at: self.promised_at.filter(|_| self.is_note()),
-            has_draw: !self.has_no_draw,
+            has_draw: self.draw != Draw::None,
         }
     }
 

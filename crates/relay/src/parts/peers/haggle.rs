@@ -14,6 +14,8 @@ pub(crate) struct Haggle {
     refused_at_ms: Option<u64>,
     insisted_on: Amount,
     begun_at: Option<Height>,
+    /// When the host last asked while this relay was asking too.
+    crossed_at: Option<Height>,
     /// What this relay last asked for as the host, and when.
     wanted: Option<(Size, Height)>,
 }
@@ -21,11 +23,19 @@ pub(crate) struct Haggle {
 impl Haggle {
     /// Tells whether the relay may ask. A second exchange in one block would cross the first.
     pub fn begin(&mut self, height: Height) -> bool {
+        // A guest that asked in vain in each block would keep the host from ever insisting.
+        if self.crossed_at.is_some_and(|it| it + 1 == height) {
+            return false;
+        }
         let is_first = self.begun_at.replace(height) != Some(height);
         if is_first {
             (self.expected, self.refused_at_ms) = (Some(Bid::Counter), None);
         }
         is_first
+    }
+
+    pub fn on_crossed(&mut self, height: Height) {
+        self.crossed_at = Some(height);
     }
 
     pub fn on_countered(&mut self, theirs: Amount, own: Amount) {

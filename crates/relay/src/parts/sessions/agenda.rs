@@ -74,6 +74,11 @@ impl Agenda {
         self.inquiries.get(hash)?.payees_relay()
     }
 
+    /// Of the offers that wait, with their fees.
+    pub fn waiting_total(&self) -> Amount {
+        self.inquiries.values().map(|it| it.face.amount + it.fee).sum()
+    }
+
     /// The amounts of the notes of this purse that wait.
     pub fn waiting_notes(&self, purse: VerifyKey) -> impl Iterator<Item = Amount> {
         let is_in =

@@ -7,6 +7,7 @@ use tallyfern_wire::limits::{
     LETTER_BATCH_MS, MAX_ANNOUNCED_LETTERS, MAX_CLAIM_HASHES, MAX_CLAIMED_PAYMENTS, NAP_MS,
 };
 use tallyfern_wire::payment::Face;
+use tallyfern_wire::purse::MAX_AWAITED_NOTES;
 use tallyfern_wire::{Height, PaymentHash, ReleaseToken};
 
 use crate::parts::mail::LetterRank;
@@ -43,8 +44,6 @@ const SHARED_LETTERS: usize = 2000;
 /// Crowded letters are sure of these, and so are those that were set aside, or a payee that is
 /// never idle would not get to them.
 const SURE_PLACES: usize = 50;
-/// So many notes can stay shown with no place: eight full purses.
-const MAX_PLACELESS: usize = 512;
 /// In place of an expiry, for a letter that has given its place to another.
 const SET_ASIDE: Height = Height::MAX;
 const FIRST_HASH: PaymentHash = PaymentHash([0; 32]);
@@ -259,7 +258,7 @@ impl Showing {
     }
 
     pub fn can_free_places(&self) -> bool {
-        self.placeless.len() < MAX_PLACELESS
+        self.placeless.len() < MAX_AWAITED_NOTES
     }
 
     pub fn free_place_of(&mut self, hash: PaymentHash) {

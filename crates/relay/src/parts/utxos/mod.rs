@@ -29,6 +29,9 @@ pub(crate) const BUMP_RATES: (Amount, Amount) = (2, 256);
 /// In a withdrawal or a join. Signing takes time that grows with the square of this.
 pub(crate) const MAX_SPENT_COINS: usize = 128;
 
+/// A smaller coin would lose much of its worth in a join's fee.
+const LEAST_JOINED: Amount = 1000;
+
 pub(crate) fn first_outpoint() -> OutPoint {
     OutPoint::new(Txid::all_zeros(), 0)
 }
@@ -104,7 +107,7 @@ impl UtxoPool {
     pub fn to_join(&self, amount: Amount) -> Option<Vec<(chain::Coin, SignKey)>> {
         let mut worth = 0;
         let largest = Vec::from_iter(self.free.iter().rev().take_while(|(coin, _)| {
-            (worth < 2 * amount && *coin > TOP_UP_FEE).then(|| worth += coin).is_some()
+            (worth < 2 * amount && *coin >= LEAST_JOINED).then(|| worth += coin).is_some()
         }));
         (largest.len() > MAX_FUNDING_COINS).then_some(())?;
         largest

@@ -32,8 +32,8 @@ impl PositionQuery<'_> {
             coins: coins.saturating_sub(sum(&|it| self.staked(it))),
             for_trunks: sum(&|it| self.outflow(it, 0).cost()) + self.outflow_in_notes(0).cost(),
             own: Tally { count, amount },
-            firm: inflows.iter().map(Inflow::firm).sum(),
-            whole: inflows.iter().map(Inflow::whole).sum(),
+            firm: inflows.iter().chain([&self.floats()]).map(Inflow::firm).sum(),
+            whole: inflows.iter().chain([&self.floats()]).map(Inflow::whole).sum(),
             placed: self.mail.placed(),
             wanted: 0,
             phones: self.loans.count(),
@@ -45,6 +45,10 @@ impl PositionQuery<'_> {
             cover.wanted += most.min(with_all.firm().amount - inflow.firm().amount);
         }
         cover
+    }
+
+    pub fn floats(&self) -> Inflow {
+        Inflow::promised(self.mail.floats().total())
     }
 
     pub fn inflow(&self, relay: RelayId) -> Inflow {
@@ -93,7 +97,7 @@ impl PositionQuery<'_> {
             held: relays.clone().map(|relay| self.payments.held_for(relay.id)).collect(),
             notes: self.payments.in_notes().count,
             count: relays.clone().map(|relay| self.payments.count_for(relay.id)).sum(),
-            letters: self.mail.by_origin().chain(draws).collect(),
+            letters: self.mail.by_origin().chain(draws).chain(self.mail.floats().duty()).collect(),
             idle_credit: cover.set_aside() - cover.needed(),
             lent: self.loans.total(),
         }

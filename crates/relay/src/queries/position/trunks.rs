@@ -46,7 +46,7 @@ impl PositionQuery<'_> {
             need: debts.map(|it| it.face.amount).sum::<Amount>()
                 + if has_ended(relay) { 0 } else { held },
             outflow: self.outflow(relay, 0),
-            cap_set_aside: self.inflow(relay).cap(),
+            cap_set_aside: self.inflow(relay).cap().max(self.floats().cap()),
             mean_payment: self.payments.mean_held_for(relay),
             sent_lately: trunks.sent_lately(height),
             refused: trunks.refused(height),

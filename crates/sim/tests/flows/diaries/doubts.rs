@@ -47,7 +47,7 @@ fn pay(world: &mut World) -> Paid {
 fn sell_offline(world: &mut World, price: Amount) -> Paid {
     world.keep_purse(OWNER, 500, 2000, None).unwrap();
     visit(world, OWNER);
-    world.with_wallet(OTHER, |it| it.set_note_cap(500)).unwrap();
+    world.open_till(OTHER, 500);
     let code = world.pay_from_purse(OWNER, OTHER, price).unwrap();
     world.accept_notes(OTHER, &code).unwrap();
     visit(world, OTHER);

@@ -2,6 +2,7 @@
 
 mod credit;
 mod failovers;
+mod floats;
 mod mailboxes;
 mod misjudged;
 mod promised_twice;

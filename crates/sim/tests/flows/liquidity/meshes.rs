@@ -17,7 +17,7 @@ use crate::visit;
 const LEAST_FUNDS: Amount = 2_000_000;
 const PROBE: Amount = 100;
 /// Longer than a relay remembers a refusal and then a shortage.
-const SETTLING_BLOCKS: u32 = 80;
+const SETTLING_BLOCKS: u32 = 100;
 
 /// What a relay's payee is offered in all.
 #[derive(Clone, Copy, PartialEq)]

@@ -43,10 +43,10 @@ impl Market {
         market
     }
 
-    /// If a relay backs only a part of a purse, the price is all of that.
+    /// If a relay backs only a part of a purse, or promises a smaller float, the price is all of that.
     fn in_world(mut world: World, kind: Kind, buyers: &[usize], prices: &[Amount]) -> Self {
         let mut sales = Vec::new();
-        world.with_wallet(TRADER, |wallet| wallet.set_note_cap(Amount::MAX)).unwrap();
+        world.open_till(TRADER, Amount::MAX);
         for &buyer in buyers {
             let wish = PurseWish { blocks: 400, ..PurseWish::of(PURSE) };
             world.with_wallet(buyer, |wallet| wallet.keep_purse(wish)).unwrap();
@@ -56,7 +56,9 @@ impl Market {
         for &buyer in buyers {
             visit(&mut world, buyer);
             let purse = world.wallet(buyer).purses().iter().flat_map(|it| &it.notes).sum();
-            for price in prices.iter().map(|&it| it.min(purse)).filter(|&it| it > 0) {
+            let float =
+                if kind == Kind::Accepted { world.wallet(TRADER).note_float() } else { purse };
+            for price in prices.iter().map(|&it| it.min(purse).min(float)).filter(|&it| it > 0) {
                 let code = match kind {
                     Kind::Unasked => world.pay_from_purse(buyer, TRADER, price),
                     _ => world.pay_order_from_purse((buyer, TRADER), (sales.len() as u64, price)),
@@ -194,19 +196,22 @@ fn a_sale_is_paid_however_little_its_trunk_or_its_relays_can_carry() {
     let poor = [225_000, 625_000, 1_500_000].map(Some).into_iter().flat_map(|relay_funds| {
         [0, PURSE].map(|phone_room| Shape { relay_funds, phone_room, ..Shape::default() })
     });
-    let is_paid = |Market { mut world, sales }| {
-        let all = crate::BALANCE + sales.iter().map(|(_, price)| price).sum::<Amount>();
-        world.wake(TRADER);
-        world.run_until(30_000, |it| it.wallet(TRADER).balance().spendable == all)
-    };
     for (case, shape) in small_trunks.into_iter().chain(poor).enumerate() {
-        for price in [PURSE, 61_237] {
-            let market = Market::new(shape.clone(), Kind::Accepted, &[FAR], &[price]);
-            assert!(is_paid(market), "{price} in case {case}");
-            if shape.relay_funds.is_some() {
-                let market = Market::at_a_poor_relay(shape.clone(), Kind::Accepted, price);
-                assert!(is_paid(market), "{price} from a rich relay in case {case}");
-            }
+        for (price, is_buyers_rich) in
+            [PURSE, 61_237].into_iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            let mut world = World::new(Shape { phones: 8, ..shape.clone() });
+            is_buyers_rich.then(|| fund(&mut world, 0, [1000 * PURSE]));
+            run_blocks(&mut world, 10);
+            let Market { mut world, sales } =
+                Market::in_world(world, Kind::Accepted, &[FAR], &[price]);
+            let all = crate::BALANCE + sales.iter().map(|(_, price)| price).sum::<Amount>();
+            let is_too_poor = !is_buyers_rich || shape.relay_funds == Some(225_000);
+            assert!(is_too_poor || !sales.is_empty(), "case {case} sells nothing");
+            world.wake(TRADER);
+            let is_paid =
+                world.run_until(30_000, |it| it.wallet(TRADER).balance().spendable == all);
+            assert!(is_paid, "{price} in case {case}, from a rich relay: {is_buyers_rich}");
         }
     }
 }
@@ -237,8 +242,7 @@ fn a_sale_that_was_not_accepted_is_never_claimed_in_part() {
 #[test]
 fn a_restored_trader_collects_a_sale_that_is_too_large_as_if_she_had_accepted_it() {
     let Market { mut world, .. } =
-        Market::at_a_poor_relay(too_poor_for_a_purse(), Kind::Accepted, PURSE);
-    visit(&mut world, FAR);
+        Market::at_a_poor_relay(too_poor_for_a_purse(), Kind::Unasked, PURSE);
     world.restore_from_seed(TRADER);
     world.wake(TRADER);
     assert!(world.run_until(300_000, |it| received(it, TRADER) == PURSE));

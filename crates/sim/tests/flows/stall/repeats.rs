@@ -11,8 +11,7 @@ use crate::{shown, visit};
 fn a_restored_trader_refuses_old_notes_though_their_purse_is_refilled() {
     for bound_to in [Some(TRADER), None] {
         let mut world = World::new(Shape::default());
-        let raise_cap = |it: &mut World| it.with_wallet(TRADER, |it| it.set_note_cap(5000));
-        raise_cap(&mut world).unwrap();
+        world.open_till(TRADER, 5000);
         world.keep_purse(BUYER, 5000, 2000, bound_to).unwrap();
         visit(&mut world, BUYER);
         let code = world.pay_and_forget(BUYER, TRADER, 900).unwrap();
@@ -22,7 +21,7 @@ fn a_restored_trader_refuses_old_notes_though_their_purse_is_refilled() {
         world.wake(TRADER);
         pass_blocks(&mut world, 30);
         world.sleep(TRADER);
-        raise_cap(&mut world).unwrap();
+        world.open_till(TRADER, 5000);
         world.pay_from_purse(BUYER, TRADER, 1).unwrap();
         visit(&mut world, BUYER);
         let code = world.pay_and_forget(BUYER, TRADER, 900).unwrap();

@@ -1,8 +1,9 @@
 //! Which relay is asked for the next channel, and when the wallet gives up on it.
 
 use tallyfern_wire::RelayId;
+use tallyfern_wire::credit::Credit;
 use tallyfern_wire::pass::Barrier;
-use tallyfern_wire::phone::HAS_CHANNEL;
+use tallyfern_wire::phone::{HAS_CHANNEL, NO_COVER};
 
 use crate::borrows::ChooseRelayHandler;
 use crate::io::Event;
@@ -58,6 +59,12 @@ impl ChooseRelayHandler<'_> {
         }
     }
 
+    /// What a relay that the phone moves to must be able to deliver. Its last may be gone, and say nothing.
+    pub fn expected(&self, accepted: Credit) -> Option<Credit> {
+        let last = self.channels.ended.last().map(|home| home.ticket.relay);
+        self.search.expected(accepted).filter(|_| last.is_some_and(|it| it != self.relays.relay))
+    }
+
     /// Tells whether the wallet goes on asking. A user who waits for a first channel is told as
     /// soon as every relay has refused.
     pub fn take_refusal(&mut self, is_splice: bool, reason: &str) -> bool {
@@ -67,6 +74,12 @@ impl ChooseRelayHandler<'_> {
         }
         if !is_splice && self.funds.opening.is_some() && Barrier::is_named_by(reason) {
             return false;
+        }
+        if !is_splice && reason == NO_COVER {
+            let is_the_last = self.other_relays().is_empty();
+            self.search.count_poor_relay(is_the_last);
+            (!is_the_last).then(|| self.shun_for(SHORT_SHUN_MS));
+            return true;
         }
         let is_early = refusals < FIRST_REFUSALS;
         if is_splice || (is_early && self.funds.opening.is_some()) {

@@ -8,6 +8,7 @@ use tallyfern_channel::{Basis, Channel, ChannelKeys, Draft, Stake, Violation, re
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::{Coin, OutputStatus, coin_script, is_commitment};
 use tallyfern_wire::channel::{self, MAX_RETURNED_COINS, Open, SPLICE_FEE};
+use tallyfern_wire::credit::Credit;
 use tallyfern_wire::crypto::{SignKey, VerifyKey};
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::limits::MAX_RENEWAL_ROUND_TRIP_MS;
@@ -242,6 +243,13 @@ impl OpenChannelHandler<'_> {
         let (guest, host_balance) = (stake.contribution.clone(), self.funds.room);
         let kind = self.move_funds().next_kind();
         let request = Open::Request { kind, guest, host_balance, splice_fee: fee };
+        if fee.is_none() {
+            let accepted = self.accepted.iter().map(|it| Credit::payment(it.face.amount));
+            let accepted = accepted.fold(Credit::NONE, Credit::with);
+            self.choose_relay()
+                .expected(accepted)
+                .inspect(|&it| self.link.talk().say_wrapped(&ToRelay::Expect(it)));
+        }
         self.link.say(&ToRelay::Request { request: Box::new(request), uploader, index });
         let applying = Applying {
             stage: Stage::Requested(Box::new(stake)),

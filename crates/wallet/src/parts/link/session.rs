@@ -16,6 +16,7 @@ use crate::parts::payee::inbox::Inbox;
 use crate::parts::payer::lookups::Lookups;
 use crate::parts::payer::offers::Offers;
 use crate::parts::payer::promises::Promises;
+use crate::parts::purse::float_ask::FloatAsk;
 
 /// Each stage allows all that those before it do.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +48,7 @@ pub(crate) struct Session {
     pub announcement: Announcement,
     pub inquiries: Inquiries,
     pub waking: Waking,
+    pub float: FloatAsk,
     pub refresh: Refresh,
 }
 

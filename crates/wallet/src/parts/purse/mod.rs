@@ -3,6 +3,7 @@
 //! Each note itself is an outgoing payment.
 
 pub(crate) mod asks;
+pub(crate) mod float_ask;
 pub(crate) mod till;
 
 use serde::{Deserialize, Serialize};

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::purse::{Assignment, DoubleSpend, SpendId};
-use tallyfern_wire::{Amount, Height};
+use tallyfern_wire::{Amount, Height, RelayId, upgrade};
 
 use crate::parts::stored::Stored;
 use crate::records::purse::LostNotes;
@@ -17,6 +17,20 @@ pub(crate) struct TillRecord {
     pub cap: Amount,
     pub takings: Vec<Taking>,
     pub losses: Vec<LostNotes>,
+    #[serde(with = "upgrade::added_since_0_9")]
+    pub float: Option<Float>,
+}
+
+/// What a relay has set aside for the open notes that this wallet accepts.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Float {
+    pub relay: RelayId,
+    /// As the relay last said.
+    pub granted: Amount,
+    /// For sales that are yet to be accepted.
+    pub left: Amount,
+    /// The latest expiry that it is good for.
+    pub until: Height,
 }
 
 pub(crate) type Till = Stored<TillRecord>;
@@ -36,6 +50,21 @@ pub(crate) struct Taking {
 impl Till {
     pub fn set_cap(&mut self, cap: Amount) {
         self.edit().cap = cap;
+    }
+
+    pub fn float_at(&self, relay: RelayId) -> Option<Float> {
+        self.float.filter(|it| it.relay == relay)
+    }
+
+    pub fn set_float(&mut self, float: Option<Float>) {
+        if self.float != float {
+            self.edit().float = float;
+        }
+    }
+
+    /// For a sale that is accepted, or before the relay is told that it may lower the float.
+    pub fn lower_float_to(&mut self, most: Amount) {
+        self.set_float(self.float.map(|it| Float { left: it.left.min(most), ..it }));
     }
 
     pub fn take(&mut self, taking: Taking) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tallyfern_wire::RelayId;
+use tallyfern_wire::credit::Credit;
 
 use crate::timing::COUNT_MS;
 
@@ -21,9 +22,30 @@ pub(crate) struct Search {
     /// Relays that are not asked, and until when.
     shunned: BTreeMap<RelayId, u64>,
     refusals: u32,
+    /// What the last relay has said will follow the phone.
+    following: Credit,
+    /// The relays that could not cover that.
+    poor_relays: u32,
 }
 
+/// After so many the phone takes any relay, as it cannot use its own money with none.
+const MOST_POOR_RELAYS: u32 = 4;
+
 impl Search {
+    pub fn note_following(&mut self, following: Credit) {
+        self.following = following;
+    }
+
+    /// What the next relay should be able to deliver, if the phone has `accepted` some of it.
+    pub fn expected(&self, accepted: Credit) -> Option<Credit> {
+        let all = self.following.at_least(accepted);
+        (all.sum > 0 && self.poor_relays < MOST_POOR_RELAYS).then_some(all)
+    }
+
+    pub fn count_poor_relay(&mut self, is_the_last: bool) {
+        self.poor_relays = if is_the_last { MOST_POOR_RELAYS } else { self.poor_relays + 1 };
+    }
+
     pub fn shunned_until_ms(&self, relay: RelayId) -> u64 {
         self.shunned.get(&relay).map_or(0, |&ms| ms)
     }

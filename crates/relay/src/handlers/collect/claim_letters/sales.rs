@@ -88,7 +88,9 @@ impl ClaimLettersHandler<'_> {
             origin != self.settings.id
                 && (on_trunk > self.settings.most_on_trunk() || stake(on_trunk, 0) > funds)
         };
-        let spare = self.room().spare_for_a_sale();
+        let is_promised = amount <= self.mail.floats().of(session.phone()).largest
+            || on_trunk <= self.mail.grants().of(origin).drawn().largest;
+        let spare = if is_promised { Amount::MAX } else { self.room().spare_for_a_sale() };
         if amount > room {
             return amount > self.settings.max_room || exceeds(spare / TOP_UP_PART);
         }

@@ -79,6 +79,9 @@ impl FollowPlanHandler<'_> {
     }
 
     pub fn on_want_trunk(&mut self, relay: RelayId, cap: Amount) {
+        if self.peers.opening(relay).is_under_way() {
+            self.peers.trunks_mut(relay).haggle().on_crossed(self.chain.height());
+        }
         if self.settings.own_side(relay) == Side::Guest
             && !self.is_opening_trunk(relay)
             && let Some(size) = self.haggle(relay, cap)

@@ -3,6 +3,8 @@
 mod offers;
 
 use tallyfern_channel::Violation;
+use tallyfern_wire::credit::Credit;
+use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::directory::{DirectoryDifference, DirectoryDigests};
 use tallyfern_wire::phone::{Hello, ToPhone};
 use tallyfern_wire::{ConnectionId, StateNumber};
@@ -34,6 +36,11 @@ impl GreetPhoneHandler<'_> {
         let features = hello.features.shared_with(self.settings.features_in_use());
         if !features.is_empty() {
             session.tell(&ToPhone::Features(features));
+        }
+        if self.settings.own_status() != RelayStatus::Serving {
+            let waiting = self.mail.of(session.phone()).filter(|it| it.is_waiting());
+            let all = waiting.map(|it| Credit::payment(it.letter.face.amount)).reduce(Credit::with);
+            all.inspect(|&it| session.tell(&ToPhone::Following(it)));
         }
         let (tag, their_state) = (session.tag(), hello.channel.map_or(0, |(_, state)| state));
         let news = self.channels.news(tag, their_state);

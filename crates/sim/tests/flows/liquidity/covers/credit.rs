@@ -145,3 +145,17 @@ fn a_retired_peer_that_is_down_keeps_the_coins_behind_its_bound_notes() {
     collect(&mut world, WORKER, wages);
     collect(&mut world, TRADER, 1_000_000);
 }
+
+#[test]
+fn a_payee_that_must_move_goes_to_a_relay_that_can_deliver_what_follows_her() {
+    // She draws her next relay, so each of the two is the rich one in turn.
+    for rich in [0, 2] {
+        let mut world = World::new(shape(3, 3, 3_000_000));
+        [1, rich].into_iter().for_each(|relay| fund(&mut world, relay, [200_000_000]));
+        run_blocks(&mut world, 20);
+        assert_eq!(offer(&mut world, rich.into(), TRADER, &[5_000_000]), 5_000_000);
+        world.set_status(1, RelayStatus::Retired);
+        run_blocks(&mut world, 10);
+        collect_within(&mut world, TRADER, 5_000_000, 2 * PROMISE_MS);
+    }
+}

@@ -2,7 +2,7 @@
 
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::payment::Face;
-use tallyfern_wire::purse::{Funded, SealedTender, Tender};
+use tallyfern_wire::purse::{Funded, MAX_AWAITED_NOTES, SealedTender, Tender};
 use tallyfern_wire::sale::OrderName;
 use tallyfern_wire::{Amount, PaymentHash};
 
@@ -41,6 +41,7 @@ impl AcceptProofHandler<'_> {
         }
         let awaited = unconfirmed.saturating_add(self.accepted.awaited(self.incoming, true));
         self.money().check_sale(amount.saturating_add(awaited)).map_err(AcceptError::Barred)?;
+        self.check_promise(&notes, is_confirmed)?;
         for note in &mut notes {
             note.is_confirmed = is_confirmed;
             _ = self.accepted.add(note.clone(), now);
@@ -61,6 +62,26 @@ impl AcceptProofHandler<'_> {
             false => Event::Funded { hash, amount, memo, collect_by_ms },
         });
         Ok(Accepted { face: Face { amount, ..largest.face }, ..largest })
+    }
+
+    /// The last check: her relay must be sure to deliver the sale. It has coins for bound notes from
+    /// their backing on. Open ones take her float.
+    fn check_promise(&mut self, notes: &[Accepted], is_confirmed: bool) -> Result<(), AcceptError> {
+        let awaited = self.till.takings.iter().flat_map(|it| it.assignment.hashes());
+        let is_awaited =
+            |hash: &_| self.accepted.get(hash).is_some() && self.incoming.get(hash).is_none();
+        if awaited.filter(is_awaited).count() + notes.len() > MAX_AWAITED_NOTES {
+            return Err(AcceptError::TooManyNotes);
+        } else if is_confirmed {
+            return Ok(());
+        }
+        let float = self.till.float_at(self.relays.relay);
+        let float = float.filter(|float| notes.iter().all(|it| it.face.expiry <= float.until));
+        let (amount, left) =
+            (notes.iter().map(|it| it.face.amount).sum(), float.map_or(0, |it| it.left));
+        let rest = left.checked_sub(amount).ok_or(AcceptError::OverFloat { amount, left })?;
+        self.till.lower_float_to(rest);
+        Ok(())
     }
 
     fn check_tender(&self, code: &SealedTender) -> Result<(Tender, Funded), AcceptError> {

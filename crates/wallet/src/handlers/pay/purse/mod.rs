@@ -2,4 +2,5 @@
 
 mod asking;
 mod filling;
+mod float;
 mod selling;

@@ -4,6 +4,8 @@
 //! while this relay is down. A peer asks for more. An offer that needs idle credit has it recalled,
 //! and waits until the peers have given it back.
 
+mod floats;
+
 use tallyfern_wire::credit::{Credit, Draws, Grant};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::MAX_AMOUNT;
@@ -30,7 +32,9 @@ impl KeepCoverHandler<'_> {
     pub fn review_cover(&mut self) {
         for phone in self.loans.take_changed() {
             self.mail.place_room(phone, self.room_of(phone), self.settings.id);
+            self.end_float_if_gone(phone);
         }
+        self.mail.floats_mut().forget_ended(self.chain.height());
         for relay in self.settings.other_relays() {
             self.peers.trunks_mut(relay).look_for_pins(self.channels, self.chain.height());
             if self.is_gone(relay) {
@@ -258,6 +262,14 @@ impl KeepCoverHandler<'_> {
             _ => Err(Rejection::RelayFunds),
         };
         self.peers.tell(relay, ToPeer::Allowed(asker, hash, answer));
+    }
+
+    /// For the payments that a new phone says will follow it. Its word sets nothing aside, as any
+    /// stranger could say so. They are covered as they come, a few blocks later.
+    pub fn could_cover(&mut self, payments: Credit) -> bool {
+        let change = [Credit::NONE, payments].map(Inflow::promised);
+        payments.largest <= self.most()
+            && !matches!(self.fit(|it| it.takes(change).then_some(it)), Fit::Never)
     }
 
     /// For [`Self::on_letter`].

@@ -1,0 +1,42 @@
+//! Routes what a phone says of payments that its relay has set no coins aside for.
+
+use tallyfern_channel::Violation;
+use tallyfern_wire::credit::Credit;
+use tallyfern_wire::phone::{Extent, Goods};
+use tallyfern_wire::{Amount, ConnectionId, PaymentHash};
+
+use super::Relay;
+
+impl Relay {
+    pub(super) fn on_float_asked(&mut self, connection: ConnectionId, wanted: Amount) {
+        let phone = self.parts.sessions[&connection].phone();
+        let answer = self.parts.keep_cover().on_float_asked(phone, wanted);
+        self.parts.sessions[&connection].tell(&answer);
+    }
+
+    pub(super) fn on_sale_named(
+        &mut self,
+        connection: ConnectionId,
+        notes: Vec<PaymentHash>,
+        name @ (_, goods): (Extent, Goods),
+    ) -> Result<(), Violation> {
+        let session = &mut self.parts.sessions[&connection];
+        let phone = session.phone();
+        session.on_sale_named(notes.clone(), name, &self.parts.mail)?;
+        if goods == Goods::Given {
+            self.parts.keep_cover().cover_sale(phone, &notes);
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_payments_expected(
+        &mut self,
+        connection: ConnectionId,
+        payments: Credit,
+    ) -> Result<(), Violation> {
+        self.parts.sessions[&connection].count_unpaid_effort()?;
+        let is_covered = self.parts.keep_cover().could_cover(payments);
+        self.parts.sessions[&connection].set_lacks_cover(!is_covered);
+        Ok(())
+    }
+}

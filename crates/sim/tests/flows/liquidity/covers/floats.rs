@@ -1,0 +1,108 @@
+//! A trader accepts only the notes that her relay has promised to deliver.
+
+use tallyfern_wallet::AcceptError;
+use tallyfern_wire::purse::MAX_AWAITED_NOTES;
+
+use super::*;
+use crate::liquidity::scene::received;
+
+const BUYER: usize = 0;
+const TRADER: usize = 1;
+const FIRM: usize = 3;
+const WORKER: usize = 5;
+
+/// In open notes, from a new purse.
+fn sell(world: &mut World, buyer: usize, price: Amount) -> Result<(), AcceptError> {
+    world.keep_purse(buyer, price, 100_000, None).unwrap();
+    visit(world, buyer);
+    let code = world.pay_from_purse(buyer, TRADER, price).unwrap();
+    world.accept_notes(TRADER, &code).map(drop)
+}
+
+fn float(world: &World) -> Amount {
+    world.wallet(TRADER).note_float()
+}
+
+#[test]
+fn a_sale_that_her_relay_could_not_deliver_is_refused_before_the_goods_are_given() {
+    let mut world = rich_and_poor(3_000_000);
+    world.open_till(TRADER, 10_000_000);
+    let refusal = AcceptError::OverFloat { amount: 5_612_370, left: float(&world) };
+    assert_eq!(sell(&mut world, BUYER, 5_612_370), Err(refusal));
+}
+
+#[test]
+fn a_cap_that_her_relay_has_not_heard_of_allows_nothing() {
+    let mut world = rich_and_poor(10_000_000);
+    world.with_wallet(TRADER, |it| it.set_note_cap(5000)).unwrap();
+    assert_eq!(sell(&mut world, BUYER, 300), Err(AcceptError::OverFloat { amount: 300, left: 0 }));
+}
+
+#[test]
+fn a_float_is_no_more_than_the_most_room() {
+    let mut world = World::new(shape(2, 2, 100_000_000_000_000));
+    world.open_till(TRADER, Amount::MAX);
+    assert!((1..=10_000_000_000).contains(&float(&world)));
+}
+
+#[test]
+fn accepted_sales_are_paid_whole_though_her_relay_fills_up_and_a_stranger_sends_her_notes() {
+    let mut world = rich_and_poor(10_000_000);
+    world.open_till(TRADER, Amount::MAX);
+    let half = float(&world) / 2;
+    assert!(half > 100_000);
+    [BUYER, 2].into_iter().for_each(|buyer| sell(&mut world, buyer, half).unwrap());
+    assert!(matches!(sell(&mut world, 4, 10), Err(AcceptError::OverFloat { .. })));
+    let wages: Amount =
+        (0..3).map(|_| (fill(&mut world, FIRM, WORKER), run_blocks(&mut world, 10)).0).sum();
+    world.keep_purse(6, 5_000_000, 100_000, None).unwrap();
+    visit(&mut world, 6);
+    world.pay_from_purse(6, TRADER, 5_000_000).unwrap();
+    visit(&mut world, 6);
+    world.kill_relay(1);
+    world.start_relay(1);
+    run_blocks(&mut world, 4);
+    collect(&mut world, WORKER, wages);
+    world.wake(TRADER);
+    let is_paid =
+        |it: &World| it.wallet(TRADER).accepted().is_empty() && received(it, TRADER) >= 2 * half;
+    assert!(world.run_until(PROMISE_MS, is_paid), "she has {}", received(&world, TRADER));
+    assert_covered(&world);
+}
+
+#[test]
+fn a_sync_that_collects_her_sales_renews_her_float_and_a_cap_of_0_gives_it_back() {
+    let mut world = rich_and_poor(10_000_000);
+    world.open_till(TRADER, 5000);
+    for _ in 0..3 {
+        sell(&mut world, BUYER, 5000).unwrap();
+        assert_eq!(float(&world), 0);
+        collect(&mut world, TRADER, 5000);
+        assert_eq!(float(&world), 5000);
+    }
+    world.open_till(TRADER, 0);
+    run_blocks(&mut world, 2);
+    assert_eq!(world.leader_status(1).liquidity.needed, 0);
+}
+
+#[test]
+fn strangers_floats_take_a_bounded_part_and_leave_a_small_till_its_own() {
+    let mut world = World::new(Shape { phone_balance: 30_000, ..shape(1, 24, 10_000_000) });
+    let free = world.leader_status(0).liquidity.free;
+    (2..24).for_each(|stranger| world.open_till(stranger, Amount::MAX));
+    assert!(world.leader_status(0).liquidity.free > free * 2 / 3);
+    world.open_till(TRADER, 10_000);
+    assert_eq!(float(&world), 10_000);
+}
+
+#[test]
+fn she_accepts_no_more_notes_than_her_relay_can_keep_in_whole_sales() {
+    let mut world = World::new(Shape { phones: 50, ..Shape::default() });
+    world.open_till(TRADER, 1_000_000);
+    let mut answers = (2..50).map(|buyer| sell(&mut world, buyer, 16_000));
+    assert_eq!(answers.find_map(Result::err), Some(AcceptError::TooManyNotes));
+    let notes = world.wallet(TRADER).accepted();
+    assert!((MAX_AWAITED_NOTES - 64..=MAX_AWAITED_NOTES).contains(&notes.len()));
+    let sum = notes.iter().map(|it| it.face.amount).sum();
+    collect(&mut world, TRADER, sum);
+}
