@@ -21,9 +21,16 @@ Only she lowers a float, and she stores the lower figure before she says so. It 
 - **Taking from the float as letters come** would let anybody use it up by sending her notes. So only those take it that she names as accepted.
 - **A float of no more than she brings,** as with a new phone's room, would refuse a new trader at a rich relay. So the first eighth of the free coins goes to whoever asks, in parts of 1/32, and the second only as far as a channel is large. Strangers can tie up a quarter at most.
 
+## What a second reading changed
+
+- **A cap that is set with no coverage allowed nothing,** though the guide of 0.9.0 shows just that, and the bindings' own test does it. Until her relay has heard of the cap, she may now accept 10,000 against the room in her channel. Nothing can take that room before her next session, in which she asks for the float, and the smallest trunk carries such a sale.
+  A standing float for all phones of a rich relay was the other way. It takes a paged table, and only a test network is that rich.
+- **The wallet kept a float that had ended with her channel,** and asked for no other. It now belongs to the channel.
+- **A sync with a relay of 0.9.0 never ended,** as that skips the request. A pong now shows that no answer will come. A feature bit would have needed the operator to turn it on.
+
 ## Costs
 
-A higher cap counts from the next sync, and a wallet of 0.9.0 needs one sync after its upgrade. A trader's sync has one more round trip if she has sold since the last, or her float is under her cap. An app of 0.9.0 asks for no float, and accepts as before.
+Beyond those 10,000 a higher cap counts from the next sync, and a wallet of 0.9.0 needs one sync after its upgrade. A trader's sync has one more round trip if she has sold since the last, or her float is under her cap. An app of 0.9.0 asks for no float, and accepts as before.
 
 Tests that set a cap with no coverage now sync once. `a_sale_is_paid_however_little_its_trunk_or_its_relays_can_carry` sold 100,000 at a relay with 225,000, and now sells what the float allows, which is nothing there.
 

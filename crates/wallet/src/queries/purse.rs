@@ -131,13 +131,13 @@ impl<'a> PurseQuery<'a> {
     }
 
     pub fn float_need(&self) -> FloatNeed {
-        let left = self.till.float_at(self.relays.relay).map_or(0, |it| it.left);
+        let left = self.till.float_in(self.channels.home.as_ref()).map_or(0, |it| it.left);
         FloatNeed { cap: self.till.cap, awaited: self.accepted.awaited(self.incoming, false), left }
     }
 
     /// `None` if the float is as the cap calls for, or this session has had the relay's answer.
     pub fn float_to_ask_for(&self) -> Option<FloatNeed> {
-        let float = self.till.float_at(self.relays.relay);
+        let float = self.till.float_in(Some(self.channels.home.as_ref()?));
         (self.till.cap > 0 || float.is_some()).then_some(())?;
         let session = self.link.session().filter(|it| it.is_trading())?;
         (!self.conversation().is_visiting() && self.ownership.check_writer().is_ok())
@@ -149,7 +149,7 @@ impl<'a> PurseQuery<'a> {
             && need.left.saturating_add(need.awaited) >= need.cap;
         let is_news = match session.float {
             FloatAsk::Unsent => true,
-            FloatAsk::Unanswered(_) => false,
+            FloatAsk::Unanswered { .. } | FloatAsk::Skipped => false,
             FloatAsk::Answered(last) => last != need,
         };
         (is_news && !is_met).then_some(need)
@@ -165,7 +165,7 @@ impl<'a> PurseQuery<'a> {
         };
         !self.asks().iter().all(may_wait)
             || self.float_to_ask_for().is_some()
-            || self.link.session().is_some_and(|it| matches!(it.float, FloatAsk::Unanswered(_)))
+            || self.link.session().is_some_and(|it| it.float.is_unanswered())
             || self.purses.wishes.iter().any(|wish| !self.missing(wish).is_empty())
     }
 

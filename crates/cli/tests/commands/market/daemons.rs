@@ -58,7 +58,6 @@ fn daemons_trade_in_notes_with_no_coverage_and_within_their_tokens_limits() {
     assert_eq!(refusal("PUT /v1/purse", &json!({"keep": "1000", "sales": 0})), "invalid");
     buyer.expect(200, "PUT /v1/purse", &json!({"keep": "10 KES", "step": "100"}));
     buyer.get_until("/v1/purse", |it| it["purses"][0]["spendable"] == "1000");
-    market.ok("wallet till -w bob --cap 700");
     let shell = market.end_coverage();
     buyer.get_until("/v1/info", |it| it["online"] == false);
 
@@ -74,7 +73,6 @@ fn daemons_trade_in_notes_with_no_coverage_and_within_their_tokens_limits() {
 
     let tills = Daemon::start(&shell, "bob");
     let (till, shown) = (tills.client(&till_token), json!({"code": paid["code"]}));
-    tills.client(&owner_token).expect(200, "PUT /v1/till", &json!({"cap": "0"}));
     till.expect(422, "POST /v1/accepted", &shown);
     till.expect(403, "PUT /v1/till", &json!({"cap": "700"}));
     tills.client(&owner_token).expect(200, "PUT /v1/till", &json!({"cap": "700"}));

@@ -12,6 +12,7 @@ use crate::parts::link::notice::Notice;
 use crate::parts::link::round_trip::RoundTrip;
 use crate::parts::link::session::Session;
 use crate::parts::link::width::Width;
+use crate::parts::purse::float_ask::FloatAsk;
 use crate::timing::{
     BUSY_MEMORY_MS, BUSY_PONG_MS, DIAL_REST_MS, FIRST_ANSWER_MS, IDLE_PING_MS, NARROW_DIAL_MS,
     NARROW_PING_MS, QUIET_MS, SERVICE_MS, SLOW_FRAME_MS,
@@ -205,6 +206,7 @@ impl Connection {
     pub fn on_pong(&mut self, now_ms: u64) {
         let pinged_ms = self.pinged_ms.pop_front();
         pinged_ms.inspect(|&at_ms| self.session.offers.on_pong(at_ms, now_ms));
+        pinged_ms.inspect(|&at_ms| self.session.float.on_pong(at_ms));
         let took_ms = pinged_ms.map(|at_ms| now_ms.saturating_sub(at_ms));
         self.quickest_pong_ms = took_ms.into_iter().chain(self.quickest_pong_ms).min();
     }
@@ -224,6 +226,9 @@ impl Connection {
             self.active_ms = now_ms;
             let overdue_ms = (now_ms + patience_ms - SERVICE_MS / 2).max(self.busy_until_ms);
             self.ping_at_ms = self.ping_at_ms.min(overdue_ms);
+        }
+        if let FloatAsk::Unanswered { sent_ms, .. } = self.session.float {
+            self.ping_at_ms = self.ping_at_ms.min((sent_ms + patience_ms).max(self.busy_until_ms));
         }
         if self.dead_at_ms.is_none() && self.ping_at_ms <= now_ms {
             frames.push(codec::encode(&ToRelay::Ping));

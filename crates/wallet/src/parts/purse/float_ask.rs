@@ -21,7 +21,24 @@ impl FloatNeed {
 pub(crate) enum FloatAsk {
     #[default]
     Unsent,
-    /// With the cap at that time.
-    Unanswered(Amount),
+    Unanswered {
+        cap: Amount,
+        sent_ms: u64,
+    },
     Answered(FloatNeed),
+    /// The relay has skipped the request, as one of 0.9.0 does.
+    Skipped,
+}
+
+impl FloatAsk {
+    pub fn is_unanswered(self) -> bool {
+        matches!(self, Self::Unanswered { .. })
+    }
+
+    /// A relay answers in order, so a pong shows that no answer will come to what went ahead of its ping.
+    pub fn on_pong(&mut self, pinged_ms: u64) {
+        if matches!(*self, Self::Unanswered { sent_ms, .. } if sent_ms < pinged_ms) {
+            *self = Self::Skipped;
+        }
+    }
 }

@@ -3,13 +3,18 @@
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::purse::{Assignment, DoubleSpend, SpendId};
-use tallyfern_wire::{Amount, Height, RelayId, upgrade};
+use tallyfern_wire::{Amount, Height, upgrade};
 
 use crate::parts::stored::Stored;
+use crate::records::home::{Home, Line};
 use crate::records::purse::LostNotes;
 
 /// The latest. Each is in an event too.
 const MAX_LOSSES: usize = 32;
+
+/// Until her relay has heard of her cap, she accepts so much against the room in her channel. The
+/// smallest trunk carries that.
+const MOST_IN_ROOM: Amount = 10_000;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct TillRecord {
@@ -24,7 +29,10 @@ pub(crate) struct TillRecord {
 /// What a relay has set aside for the open notes that this wallet accepts.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Float {
-    pub relay: RelayId,
+    /// It ends with this channel.
+    pub line: Line,
+    /// The cap that the relay has heard of.
+    pub cap: Amount,
     /// As the relay last said.
     pub granted: Amount,
     /// For sales that are yet to be accepted.
@@ -52,8 +60,18 @@ impl Till {
         self.edit().cap = cap;
     }
 
-    pub fn float_at(&self, relay: RelayId) -> Option<Float> {
-        self.float.filter(|it| it.relay == relay)
+    pub fn float_in(&self, home: Option<&Home>) -> Option<Float> {
+        self.float.filter(|it| home.is_some_and(|home| home.line == it.line))
+    }
+
+    /// How much more she may accept in open notes that expire by `expiry`, beside those that are `awaited`.
+    pub fn promised(&self, home: Option<&Home>, expiry: Height, awaited: Amount) -> Amount {
+        let float = self.float_in(home).filter(|it| expiry <= it.until);
+        // Nothing takes her room until she is online again, and her relay then hears of the cap.
+        let is_cap_unheard = float.is_none_or(|it| it.cap < self.cap);
+        let home = home.filter(|it| it.is_usable() && is_cap_unheard);
+        let room = home.map_or(0, |it| it.channel.room().min(MOST_IN_ROOM));
+        float.map_or(0, |it| it.left).max(room.saturating_sub(awaited))
     }
 
     pub fn set_float(&mut self, float: Option<Float>) {

@@ -1,6 +1,8 @@
 //! A trader accepts only the notes that her relay has promised to deliver.
 
+use tallyfern_sim::{Action, Party};
 use tallyfern_wallet::AcceptError;
+use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::purse::MAX_AWAITED_NOTES;
 
 use super::*;
@@ -32,10 +34,55 @@ fn a_sale_that_her_relay_could_not_deliver_is_refused_before_the_goods_are_given
 }
 
 #[test]
-fn a_cap_that_her_relay_has_not_heard_of_allows_nothing() {
+fn a_cap_that_her_relay_has_not_heard_of_allows_only_a_little_that_her_room_holds() {
+    for (phone_room, left) in [(0, 0), (4000, 4000), (1_000_000, 10_000)] {
+        let mut world = World::new(Shape { phone_room, ..shape(2, 6, 10_000_000) });
+        world.with_wallet(TRADER, |it| it.set_note_cap(50_000)).unwrap();
+        let refusal = AcceptError::OverFloat { amount: 10_010, left };
+        assert_eq!(sell(&mut world, 2, 10_010), Err(refusal));
+        if left > 0 {
+            sell(&mut world, BUYER, left).unwrap();
+            let refusal = AcceptError::OverFloat { amount: 10, left: 0 };
+            assert_eq!(sell(&mut world, 4, 10), Err(refusal));
+            (0..3).for_each(|_| _ = (fill(&mut world, FIRM, WORKER), run_blocks(&mut world, 10)));
+            world.wake(TRADER);
+            assert!(world.run_until(PROMISE_MS, |it| received(it, TRADER) == left));
+        }
+    }
+}
+
+#[test]
+fn a_float_that_has_ended_with_her_channel_is_asked_for_again() {
     let mut world = rich_and_poor(10_000_000);
+    let needed = |it: &World| it.leader_status(1).liquidity.needed;
+    world.open_till(TRADER, 100_000);
+    world.with_wallet(TRADER, |it| it.close()).unwrap();
+    world.wake(TRADER);
+    assert!(world.run_until(PROMISE_MS, |it| it.wallet(TRADER).note_float() == 0));
+    world.sleep(TRADER);
+    run_blocks(&mut world, 100);
+    assert_eq!(needed(&world), 0);
+    world.wake(TRADER);
+    assert!(world.run_until(4 * PROMISE_MS, |it| float(it) > 0));
+    run_blocks(&mut world, 2);
+    assert!(needed(&world) >= float(&world));
+}
+
+#[test]
+fn a_sync_ends_though_her_relay_knows_of_no_floats() {
+    let mut world = rich_and_poor(10_000_000);
+    world.tap(|frame, _| {
+        let is_hers = frame.from == Party::Phone(TRADER) && frame.to.relay().is_some();
+        let mut messages: Vec<ToRelay> = if is_hers { frame.messages() } else { Vec::new() };
+        if messages.extract_if(.., |it| matches!(it, ToRelay::AskFloat(_))).count() > 0 {
+            frame.set_messages(&messages);
+        }
+        Action::Pass
+    });
     world.with_wallet(TRADER, |it| it.set_note_cap(5000)).unwrap();
-    assert_eq!(sell(&mut world, BUYER, 300), Err(AcceptError::OverFloat { amount: 300, left: 0 }));
+    world.wake(TRADER);
+    assert!(world.run_until(PROMISE_MS / 2, |it| it.wallet(TRADER).is_synced()));
+    assert_eq!(float(&world), 0);
 }
 
 #[test]

@@ -75,12 +75,13 @@ impl AcceptProofHandler<'_> {
         } else if is_confirmed {
             return Ok(());
         }
-        let float = self.till.float_at(self.relays.relay);
-        let float = float.filter(|float| notes.iter().all(|it| it.face.expiry <= float.until));
-        let (amount, left) =
-            (notes.iter().map(|it| it.face.amount).sum(), float.map_or(0, |it| it.left));
-        let rest = left.checked_sub(amount).ok_or(AcceptError::OverFloat { amount, left })?;
-        self.till.lower_float_to(rest);
+        let (home, awaited) = (self.channels.home.as_ref(), self.accepted.awaited(self.incoming, false));
+        let expiry = notes.iter().map(|it| it.face.expiry).max().unwrap_or(0);
+        let amount = notes.iter().map(|it| it.face.amount).sum();
+        let left = self.till.promised(home, expiry, awaited);
+        (amount <= left).then_some(()).ok_or(AcceptError::OverFloat { amount, left })?;
+        let float = self.till.float_in(home).map_or(0, |it| it.left);
+        self.till.lower_float_to(float.saturating_sub(amount));
         Ok(())
     }
 

@@ -10,18 +10,20 @@ use crate::parts::purse::till::Float;
 impl PurseHandler<'_> {
     pub fn ask_for_float(&mut self) {
         if let Some(need) = self.notes().float_to_ask_for() {
+            let sent_ms = self.context.now_ms();
             self.till.lower_float_to(need.wanted() - need.awaited);
             self.link.talk().say_wrapped(&ToRelay::AskFloat(need.wanted()));
-            self.link.talk().float = FloatAsk::Unanswered(need.cap);
+            self.link.talk().float = FloatAsk::Unanswered { cap: need.cap, sent_ms };
         }
     }
 
     /// A sale that is not yet claimed may be yet to take its part.
     pub fn on_float(&mut self, granted: Amount, until: Height) {
-        let FloatAsk::Unanswered(cap) = self.link.talk().float else { return };
-        let (relay, awaited) = (self.relays.relay, self.notes().float_need().awaited);
+        let FloatAsk::Unanswered { cap, .. } = self.link.talk().float else { return };
+        let awaited = self.notes().float_need().awaited;
         let left = granted.saturating_sub(awaited);
-        self.till.set_float((granted > 0).then_some(Float { relay, granted, left, until }));
+        let line = self.channels.home.as_ref().map(|it| it.line).filter(|_| cap.max(granted) > 0);
+        self.till.set_float(line.map(|line| Float { line, cap, granted, left, until }));
         self.link.talk().float = FloatAsk::Answered(FloatNeed { cap, awaited, left });
     }
 }
