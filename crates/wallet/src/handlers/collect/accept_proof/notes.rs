@@ -75,7 +75,8 @@ impl AcceptProofHandler<'_> {
         } else if is_confirmed {
             return Ok(());
         }
-        let (home, awaited) = (self.channels.home.as_ref(), self.accepted.awaited(self.incoming, false));
+        let (home, awaited) =
+            (self.channels.home.as_ref(), self.accepted.awaited(self.incoming, false));
         let expiry = notes.iter().map(|it| it.face.expiry).max().unwrap_or(0);
         let amount = notes.iter().map(|it| it.face.amount).sum();
         let left = self.till.promised(home, expiry, awaited);
