@@ -23,7 +23,7 @@ use crate::parts::mail::Mail;
 use crate::parts::members::LastHello;
 use crate::parts::sessions::Session;
 use crate::parts::{Indexed, Parts};
-use crate::store::take_changes;
+use crate::store::{Prefix, take_changes};
 
 pub const OWN: RelayId = RelayId(0);
 pub const PEER: RelayId = RelayId(1);
@@ -100,9 +100,19 @@ fn parts_of(state: &StateView) -> Parts {
 }
 
 /// What the next leader loads, if all of the changes to `parts()` are committed.
-pub fn reloaded(mut parts: Parts) -> Parts {
+pub fn reloaded(parts: Parts) -> Parts {
+    reloaded_without(parts, &[])
+}
+
+/// Likewise if 0.9.0 had stored its letters.
+pub fn upgraded(parts: Parts) -> Parts {
+    reloaded_without(parts, &[Prefix::OwedSums as u8])
+}
+
+fn reloaded_without(mut parts: Parts, tables: &[u8]) -> Parts {
     let batch = take_changes(&mut parts);
-    let pairs = batch.iter().filter_map(|(key, value)| Some((Bytes::new(key), Bytes::new(value?))));
+    let pairs = batch.iter().filter(|(key, _)| !tables.contains(&key[0]));
+    let pairs = pairs.filter_map(|(key, value)| Some((Bytes::new(key), Bytes::new(value?))));
     let state = StateView::of_pairs(pairs.map(Ok::<_, tallyfern_replica::Error>)).unwrap();
     parts_of(&state)
 }

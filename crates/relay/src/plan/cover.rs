@@ -8,7 +8,7 @@ use tallyfern_wire::Amount;
 use tallyfern_wire::credit::Credit;
 
 use super::inflow::{Inflow, cap};
-use super::size::{Size, TOP_UP_FEE, TRUNK_RESERVE};
+use super::size::{Size, TOP_UP_FEE, TRUNK_RESERVE, opening_cost};
 
 /// This part of the coins is never promised. It is for fees that rise, and for payments that no
 /// relay could reject: open notes, and those that follow a payee.
@@ -29,6 +29,9 @@ const CREDIT_PART: Amount = 2;
 const LARGEST_PART: Amount = 6;
 /// This part of a share is for the fees of top-ups.
 const FEES_PART: Amount = 8;
+/// Any wallet that has left can have itself paid a unit, so at most this part of the coins is kept
+/// for the channels of such payees.
+const OPENINGS_PART: Amount = 4;
 /// A peer's count of payments, if the fee of a top-up is kept for every phone anyway.
 const ANY_COUNT: u64 = 1 << 20;
 
@@ -46,10 +49,14 @@ pub(crate) struct Cover {
     pub firm: Tally,
     /// And of [`Inflow::whole`].
     pub whole: Tally,
-    /// The room that top-ups have given for those payments already.
+    /// The payees' room that counts for those payments.
     pub placed: Amount,
-    /// For letters that came with no draw when too little was free. Nobody was promised it, and
-    /// nobody else is.
+    /// So many letters are not their payees' first, and need no top-up of their own.
+    pub later_letters: u64,
+    /// Kept for the channels of payees that have none.
+    pub for_openings: Amount,
+    /// For letters that came with no draw when too little was free, and for payees that lack a
+    /// channel or have lost their room. Nobody was promised it, and nobody else is.
     pub wanted: Amount,
     /// With a channel. One top-up serves all that wait for one of them.
     pub phones: u64,
@@ -101,10 +108,25 @@ impl Outflow {
 impl Cover {
     /// For the payments that this relay has saved itself, and these of its peers.
     fn with_peers(&self, inflows: Tally) -> Amount {
-        let top_ups = self.own.count.saturating_add(inflows.count).min(self.phones);
-        let room = with_fee(self.own.amount).saturating_add(inflows.amount);
-        room.saturating_sub(self.placed)
-            .saturating_add(self.for_trunks + top_ups * USUAL_TOP_UP_FEE)
+        let payments = self.own.count.saturating_add(inflows.count);
+        let top_ups = payments.saturating_sub(self.later_letters).min(self.phones);
+        let for_peers = inflows.amount.saturating_sub(self.placed.saturating_sub(self.own.amount));
+        with_fee(self.own_room())
+            .saturating_add(for_peers)
+            .saturating_add(self.for_trunks + self.for_openings + top_ups * USUAL_TOP_UP_FEE)
+    }
+
+    /// What `count` more openings would take, as far as the relay keeps coins for those.
+    pub fn for_more_openings(&self, count: u64) -> Amount {
+        let left = (self.coins / OPENINGS_PART).saturating_sub(self.for_openings);
+        count.min(left / opening_cost()) * opening_cost()
+    }
+
+    /// With coins kept for one more payee's channel, if they are free. That comes before all that is wanted.
+    pub fn with_opening(self) -> Option<Self> {
+        let cost = Some(self.for_more_openings(1)).filter(|&it| it > 0)?;
+        let (for_openings, wanted) = (self.for_openings + cost, self.wanted.saturating_sub(cost));
+        Some(Self { for_openings, wanted, ..self }).filter(|it| it.set_aside() <= it.usable())
     }
 
     fn usable(&self) -> Amount {

@@ -1,14 +1,12 @@
 //! What a relay must keep in coins, to deliver all that it has saved with no trunk or room that it has now.
 
 use tallyfern_admin::Tally;
-use tallyfern_channel::tx::{MAX_FUNDING_COINS, host_cost};
 use tallyfern_wire::Amount;
-use tallyfern_wire::channel::ChannelKind;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::MAX_AMOUNT;
 
 use super::cost;
-use super::size::{SMALL, Size, TOP_UP_FEE};
+use super::size::{SMALL, Size, TOP_UP_FEE, opening_cost};
 
 /// No new phone is taken once what is lent is this many times the funds.
 pub(crate) const MOST_LENT: Amount = 8;
@@ -56,9 +54,8 @@ impl Duties {
     /// The relay must match the cap of each letter's trunk, and lend its payee room.
     fn for_letters(&self) -> Amount {
         let count: u64 = self.letters.iter().map(|it| it.count).sum();
-        let opening = host_cost(ChannelKind::Phone, 0, 2 * MAX_FUNDING_COINS);
         let room = self.letters.iter().map(|it| it.amount).fold(0, Amount::saturating_add);
-        let room = room.min(MAX_AMOUNT) + count.min(MOST_OPENINGS) * opening;
+        let room = room.min(MAX_AMOUNT) + count.min(MOST_OPENINGS) * opening_cost();
         // A peer is granted only three quarters of what the relay has.
         let cap = |it: &Tally| cost(Size::bare(it.amount.min(MAX_AMOUNT)).balance.max(SMALL.cap));
         let for_phones = room + (self.lent + room) / MOST_LENT + count * TOP_UP_FEE;

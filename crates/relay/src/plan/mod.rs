@@ -22,7 +22,7 @@ pub(crate) use self::inflow::Inflow;
 use self::peer::MANY_TRUNKS;
 pub(crate) use self::peer::{MAX_TRUNKS, Peer, Supply, Wait};
 pub(crate) use self::size::{
-    ALWAYS_ON_TRUNKS, SMALL, Size, TOP_UP_FEE, TRUNK_RESERVE, class_of, largest_in,
+    ALWAYS_ON_TRUNKS, SMALL, Size, TOP_UP_FEE, TRUNK_RESERVE, class_of, largest_in, opening_cost,
 };
 use self::size::{CAP_PART, SHORT_CAP_PART, overhead};
 pub(crate) use self::waits::Waits;

@@ -59,6 +59,11 @@ pub(super) fn overhead() -> Amount {
     host_cost(ANY_TRUNK, 0, 2 * MAX_FUNDING_COINS)
 }
 
+/// The most that a phone's channel with no room takes.
+pub(crate) fn opening_cost() -> Amount {
+    host_cost(ChannelKind::Phone, 0, 2 * MAX_FUNDING_COINS)
+}
+
 /// The amounts that count as one with `amount`.
 pub(crate) fn class_of(amount: Amount) -> RangeInclusive<Amount> {
     let shift = (Amount::BITS - amount.leading_zeros()).saturating_sub(CLASS_BITS);

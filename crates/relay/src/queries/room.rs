@@ -188,11 +188,12 @@ impl RoomQuery<'_> {
         let rest =
             Vec::from_iter(rest.filter(|&(_, amount)| Size::bare(amount).cap <= cover.means));
         let cap = stake(self.largest_with_no_trunk(&rest), 0);
-        let most = covered.max(room).saturating_add(cover.unpromised());
+        let with_coins = covered.saturating_sub(self.mail.places().of(phone).lost);
+        let most = with_coins.max(room).saturating_add(cover.unpromised());
         let with_cap = most.saturating_sub(cap).max(room);
         // Room for a part of a letter would be of no use.
         let add = |sum, &(_, amount): &_| if sum + amount <= with_cap { sum + amount } else { sum };
-        (rest.iter().fold(covered, add), most)
+        (rest.iter().fold(covered.min(most), add), most)
     }
 
     /// A cap that is in a trunk already needs no coins, if that trunk can bring all its peer's letters.

@@ -13,8 +13,9 @@ pub enum Prefix {
     Namesakes = b')',
     Credits = 0xc0,
     Grants = 0xc1,
-    PlacedRoom = 0xc2,
+    Places = 0xc2,
     Floats = 0xc4,
+    UnplacedPayees = 0xc5,
     /// The leader's directory. Its driver writes this and the next.
     Directory = b'*',
     Reloads = b'/',
@@ -119,6 +120,7 @@ impl Prefix {
         Self::MailByExpiry,
         Self::MailSums,
         Self::OwedSums,
+        Self::UnplacedPayees,
         Self::MemberSums,
         Self::LoanSums,
         Self::BucketSums,

@@ -35,6 +35,10 @@ impl<K: Copy + Ord + Serialize + DeserializeOwned> Sums<K> {
         self.0.range(keys).copied()
     }
 
+    pub fn first_in(&self, keys: impl RangeBounds<K>) -> Option<K> {
+        self.0.first_in(keys)
+    }
+
     /// Counts one record in, or takes it out again.
     pub fn set(&mut self, key: K, amount: Amount, is_in: bool) {
         let mut sum = self.get(key);

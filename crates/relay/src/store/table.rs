@@ -74,6 +74,10 @@ where
         self.records.iter()
     }
 
+    pub fn first_in(&self, keys: impl std::ops::RangeBounds<K>) -> Option<K> {
+        self.records.range(keys).next().map(|(key, _)| *key)
+    }
+
     pub fn range(&self, keys: impl std::ops::RangeBounds<K>) -> impl Iterator<Item = &V> {
         self.records.range(keys).map(|(_, record)| record)
     }

@@ -7,6 +7,7 @@ use tallyfern_wire::{Amount, PhoneId};
 
 use crate::borrows::StakeCoinsHandler;
 use crate::parts::liquidity::MIN_TOP_UP;
+use crate::parts::mail::Opening;
 use crate::parts::utxos::FEE_RESERVE;
 use crate::plan::MOST_LENT;
 
@@ -36,10 +37,15 @@ impl StakeCoinsHandler<'_> {
                 .paying_out(phone, self.recent)
                 .all(|tag| self.channels.is_under_way(&tag));
         let most_lent = if returns { MOST_LENT_AGAIN } else { MOST_LENT };
-        let is_covered =
-            returns || self.mail.has_any_for(&phone) || cost <= self.budget().free_funds();
+        // Such a phone may take the slack too, and none takes what is set aside for others.
+        let is_owed_one = assured.is_some() || returns || self.mail.has_any_for(&phone);
+        let most = match is_owed_one {
+            true => self.budget().headroom().unpromised(self.loans.total()),
+            false => self.budget().free_funds(),
+        };
+        let is_covered = cost <= most || self.mail.places().of(phone).opening == Opening::Kept;
         let is_taken =
-            assured.is_some() || (is_covered && lent / most_lent <= funds.saturating_sub(cost));
+            is_covered && (assured.is_some() || lent / most_lent <= funds.saturating_sub(cost));
         if !is_taken {
             self.liquidity.note_shortage(self.chain.height());
         }

@@ -160,9 +160,7 @@ impl AdmitOfferHandler<'_> {
         if cover.is_tight() {
             self.liquidity.note_shortage(self.chain.height());
         }
-        if let Some(relay) = creditor.filter(|_| is_note) {
-            self.payments.note_purse(relay, whole.on_trunk);
-        }
+        let purse_size = creditor.filter(|_| is_note).map(|_| whole.on_trunk);
         offer.address().inspect(|&it| self.payments.addresses_mut().keep(face.hash, it.clone()));
         let payment =
             Payment::proposed(payer, channel, offer, self.payments.is_crowded(&payer), own);
@@ -172,7 +170,7 @@ impl AdmitOfferHandler<'_> {
             expiry: face.expiry,
             offered_by: Side::Guest,
         };
-        self.payments.add(payment.counting_in(counted_in));
+        self.payments.add(payment.counting_in(counted_in).in_a_purse(purse_size));
         self.keep_cover().promise(cover);
         creditor.inspect(|&relay| self.keep_cover().report_if_low(relay));
         Ok(Admitted::Hold(hold))

@@ -33,6 +33,11 @@ impl Headroom {
         self.cover.free() < self.stale_below
     }
 
+    /// What is free or slack, if `lent` is lent now.
+    pub fn unpromised(&self, lent: Amount) -> Amount {
+        self.cover.unpromised().saturating_sub(lent.saturating_sub(self.lent))
+    }
+
     /// What is free to lend, if `lent` is lent now.
     pub fn lendable(&self, lent: Amount) -> Amount {
         self.cover.free().saturating_sub(lent.saturating_sub(self.lent))

@@ -42,11 +42,21 @@ impl MailIndex {
             index.by_origin.clear();
             indexer.start_over(Prefix::Mail);
         }
-        table.index_next(indexer, index.by_origin.is_empty(), |_, mail| index.set(mail, true))?;
+        table.index_next(indexer, index.by_origin.is_empty(), |_, mail| {
+            index.owed.find_payee(mail.payee);
+            index.set_letter(mail, true);
+        })?;
         Ok(index)
     }
 
     pub fn set(&mut self, mail: &Mail, is_in: bool) {
+        self.set_letter(mail, is_in);
+        if self.by_payee.count(&mail.payee) == usize::from(is_in) {
+            self.owed.count_payee(is_in);
+        }
+    }
+
+    fn set_letter(&mut self, mail: &Mail, is_in: bool) {
         let face = filed_face(mail);
         self.by_payee.set(mail.payee, place_of(mail.origin, face), is_in);
         self.by_expiry.set(face, is_in);

@@ -5,10 +5,12 @@ mod grants;
 mod index;
 mod names;
 mod owed;
+mod places;
 mod record;
 mod refunded;
 mod totals;
 
+use std::collections::BTreeSet;
 use std::ops::RangeBounds;
 
 use tallyfern_admin::Tally;
@@ -25,7 +27,9 @@ pub(crate) use self::grants::Grants;
 pub(crate) use self::index::summand;
 use self::index::{MailIndex, filed_face};
 pub(crate) use self::names::{LetterName, Mailbox};
-use self::owed::{Owed, Placed};
+use self::owed::Owed;
+use self::places::Places;
+pub(crate) use self::places::{Lodging, Opening};
 pub(crate) use self::record::{LetterRank, Mail, Upstream, last_chance};
 use self::refunded::RefundedLetters;
 use crate::effects::Due;
@@ -49,10 +53,10 @@ pub(crate) struct Mailboxes {
     totals: totals::Totals,
     grants: Grants,
     floats: Floats,
-    placed: Placed,
+    places: Places,
 }
 
-stored!(Mailboxes: table, index, namesakes, set_aside, refunded, grants, floats, placed);
+stored!(Mailboxes: table, index, namesakes, set_aside, refunded, grants, floats, places);
 
 impl Mailboxes {
     pub fn load(
@@ -77,7 +81,7 @@ impl Mailboxes {
                 totals: totals::Totals::default(),
                 grants: Grants::load(state)?,
                 floats: Floats::load(state)?,
-                placed: Placed::load(state)?,
+                places: Places::load(state)?,
             },
             survey,
         ))
@@ -295,7 +299,8 @@ impl Mailboxes {
         self.leftovers.add(mail.letter.face.hash, std::mem::take(&mut mail.uncleared));
         self.index.set(&mail, false);
         mail.preimage.is_none().then(|| self.totals.set(&mail, false));
-        mail.is_waiting().then(|| self.placed.on_letter_gone(&mail));
+        mail.is_waiting().then(|| self.places.on_letter_gone(&mail));
+        (!self.has_any_for(&mail.payee)).then(|| self.places.on_mailbox_empty(mail.payee));
         Some(mail)
     }
 
@@ -306,7 +311,7 @@ impl Mailboxes {
         self.index.owed_mut().set(mail, false);
         change(mail);
         self.index.owed_mut().set(mail, true);
-        (was_waiting && !mail.is_waiting()).then(|| self.placed.on_letter_gone(mail));
+        (was_waiting && !mail.is_waiting()).then(|| self.places.on_letter_gone(mail));
         mail
     }
 
@@ -336,7 +341,8 @@ impl Mailboxes {
                 "a revealed letter has let its hold go",
             )
         })?;
-        self.index.owed().check(owed)?;
+        let payees = BTreeSet::from_iter(letters.iter().map(|&(payee, ..)| payee));
+        self.index.owed().check(owed, payees.len())?;
         self.grants.check()?;
         self.index.check(letters)
     }

@@ -1,4 +1,4 @@
-//! What the letters that wait add up to, and how much of that top-ups have put in place.
+//! What the letters that wait add up to.
 
 use std::cmp::Reverse;
 
@@ -20,11 +20,17 @@ pub(super) enum Sum {
     Waiting(RelayId, bool),
     /// Those that a small trunk would not carry, largest first.
     OfSize(RelayId, bool, Reverse<Amount>),
+    /// The mailboxes that have letters.
+    Payees,
 }
 
-pub(super) struct Owed(Sums<Sum>);
+pub(super) struct Owed {
+    sums: Sums<Sum>,
+    /// The payees of an earlier release's letters, until the relay has looked at their channels.
+    unplaced: Table<PhoneId, ()>,
+}
 
-stored!(Owed: 0);
+stored!(Owed: sums, unplaced);
 
 impl Owed {
     /// Also tells whether the letters are yet to be added up.
@@ -32,11 +38,25 @@ impl Owed {
         let mut sums = Sums::load(state, Prefix::OwedSums)?;
         let is_new = sums.is_empty();
         is_new.then(|| sums.set(Sum::Begun, 0, true));
-        Ok((Self(sums), is_new))
+        Ok((Self { sums, unplaced: Table::load(state, Prefix::UnplacedPayees)? }, is_new))
     }
 
     pub fn clear(&mut self) {
-        self.0.retain(|it| it == Sum::Begun);
+        self.sums.retain(|it| it == Sum::Begun);
+        let payees = Vec::from_iter(self.unplaced.iter().map(|(&payee, ())| payee));
+        payees.iter().for_each(|it| _ = self.unplaced.remove(it));
+    }
+
+    pub fn count_payee(&mut self, is_in: bool) {
+        self.sums.set(Sum::Payees, 0, is_in);
+    }
+
+    /// For each letter, while they are added up anew.
+    pub fn find_payee(&mut self, payee: PhoneId) {
+        if self.unplaced.get(&payee).is_none() {
+            self.unplaced.insert(payee, ());
+            self.count_payee(true);
+        }
     }
 
     pub fn sums(mail: &Mail) -> impl Iterator<Item = (Sum, Amount)> + use<> {
@@ -49,37 +69,13 @@ impl Owed {
     }
 
     pub fn set(&mut self, mail: &Mail, is_in: bool) {
-        Self::sums(mail).for_each(|(sum, amount)| self.0.set(sum, amount, is_in));
+        Self::sums(mail).for_each(|(sum, amount)| self.sums.set(sum, amount, is_in));
     }
 
-    pub fn check(&self, mut all: Vec<(Sum, Amount)>) -> Result<(), Broken> {
+    pub fn check(&self, mut all: Vec<(Sum, Amount)>, payees: usize) -> Result<(), Broken> {
+        all.extend(std::iter::repeat_n((Sum::Payees, 0), payees));
         all.push((Sum::Begun, 0));
-        holds(self.0.are_of(all), "the letters that wait add up")
-    }
-}
-
-/// The room that fundings have given payees for their letters. Those coins are spent on them.
-pub(super) struct Placed(Table<PhoneId, Amount>);
-
-stored!(Placed: 0);
-
-impl Placed {
-    pub fn load(state: &StateView) -> Result<Self, LoadError> {
-        Table::load(state, Prefix::PlacedRoom).map(Self)
-    }
-
-    fn set(&mut self, payee: PhoneId, room: Amount) {
-        match room {
-            _ if self.0.get(&payee).copied().unwrap_or(0) == room => {}
-            0 => drop(self.0.remove(&payee)),
-            _ => self.0.insert(payee, room),
-        }
-    }
-
-    /// Whichever letter has gone may have taken that room, so the rest then need no more coins than before.
-    pub fn on_letter_gone(&mut self, mail: &Mail) {
-        let room = self.0.get(&mail.payee).map(|it| it.saturating_sub(mail.letter.face.amount));
-        room.inspect(|&room| self.set(mail.payee, room));
+        holds(self.sums.are_of(all), "the letters that wait add up")
     }
 }
 
@@ -87,7 +83,7 @@ impl Mailboxes {
     /// The letters from `origin` that wait, with coins set aside or with none. `largest` is a close
     /// bound, or 0 if a small trunk carries each.
     pub fn waiting_from(&self, origin: RelayId, is_covered: bool) -> Credit {
-        let sums = &self.index.owed().0;
+        let sums = &self.index.owed().sums;
         let [first, last] = [Amount::MAX, 0].map(|it| Sum::OfSize(origin, is_covered, Reverse(it)));
         let (all, largest) =
             (sums.get(Sum::Waiting(origin, is_covered)), sums.range(first..=last).next());
@@ -101,15 +97,16 @@ impl Mailboxes {
         }
     }
 
-    pub fn placed(&self) -> Amount {
-        self.placed.0.range(..).sum()
+    /// How many mailboxes have letters.
+    pub fn payees(&self) -> u64 {
+        self.index.owed().sums.get(Sum::Payees).count
     }
 
-    /// For a payee whose funding has changed. The relay covers all letters of its `own` phones.
-    pub fn place_room(&mut self, payee: PhoneId, room: Amount, own: RelayId) {
-        let covered =
-            self.of(payee).filter(|it| it.is_waiting() && (it.is_covered() || it.origin == own));
-        let owed = covered.map(|it| summand(it.letter.face)).fold(0, Amount::saturating_add);
-        self.placed.set(payee, room.min(owed));
+    /// Some of the payees whose letters an earlier release has left, each only once.
+    pub fn take_unplaced(&mut self, most: usize) -> Vec<PhoneId> {
+        let unplaced = &mut self.index.owed_mut().unplaced;
+        let payees = Vec::from_iter(unplaced.iter().map(|(&payee, ())| payee).take(most));
+        payees.iter().for_each(|it| _ = unplaced.remove(it));
+        payees
     }
 }

@@ -8,7 +8,7 @@ use tallyfern_wire::credit::{Credit, Draws, Grant, Totals};
 use tallyfern_wire::{Amount, RelayId};
 
 use super::Payments;
-use crate::plan::{Size, class_of};
+use crate::plan::{SMALL, Size, class_of};
 use crate::store::{LoadError, Prefix, Table, stored};
 
 pub(super) struct Credits {
@@ -22,8 +22,6 @@ struct Account {
     totals: Totals,
     /// As in [`Grant`].
     most: Amount,
-    /// No purse that is bound to the peer's phones takes more of a trunk.
-    largest_purse: Amount,
 }
 
 stored!(Credits: table);
@@ -57,17 +55,11 @@ impl Payments {
         self.totals.draws_on(relay)
     }
 
+    /// No purse has been backed beyond the credit. 0.9.0 kept a cap only for the largest note.
     fn largest_purse(&self, relay: RelayId) -> Amount {
-        let all = Size::as_sale(
-            self.index.notes_bound_at(relay).amount + self.index.in_notes_sold_at(relay),
-        );
-        self.credits.table.get(&relay).map_or(all, |it| it.largest_purse.min(all))
-    }
-
-    /// Before a note is added, with which its purse takes so much of a trunk.
-    pub fn note_purse(&mut self, relay: RelayId, on_trunk: Amount) {
-        let largest = self.largest_purse(relay).max(on_trunk);
-        self.credits.table.edit(&relay).into_iter().for_each(|it| it.largest_purse = largest);
+        let (largest, of_0_9) = self.index.purses_at(relay);
+        let granted = self.credits.table.get(&relay).map_or(0, |it| it.totals.unused().largest);
+        largest.min(granted).max(of_0_9.min(self.largest_note().max(Size::most_under(SMALL.cap))))
     }
 
     /// The largest payment that `relay` takes. `None` until it has said so.
@@ -83,14 +75,13 @@ impl Payments {
     pub fn on_grant(&mut self, relay: RelayId, Grant { totals, most, recall_to }: Grant) {
         let old = self.credits.table.get(&relay);
         let mut totals = old.map_or(Totals::default(), |it| it.totals).merged(totals);
-        let largest_purse = old.map_or(Amount::MAX, |it| it.largest_purse);
         if let Some(left) = recall_to {
             let kept = self.open_draws(relay).with(left);
             totals.ended = totals.ended.at_least(totals.granted.minus(kept));
             self.forget_report(relay);
         }
         self.credits.told.entry(relay).and_modify(|it| it.totals.granted = totals.granted);
-        self.credits.table.insert(relay, Account { totals, most, largest_purse });
+        self.credits.table.insert(relay, Account { totals, most });
     }
 
     fn draws(&self, relay: RelayId) -> Draws {

@@ -8,7 +8,7 @@ use tallyfern_wire::payment::Face;
 use tallyfern_wire::{Amount, PaymentHash, PhoneId, RelayId};
 
 use super::expiries::Expiries;
-use super::record::{Draw, Payment};
+use super::record::Payment;
 use crate::invariants::{Broken, holds};
 use crate::plan::{SMALL, Size, class_of, largest_in};
 use crate::store::{Indexer, Lists, LoadError, Prefix, Sums, stored};
@@ -27,8 +27,8 @@ enum Sum {
     RoomLacking(RelayId),
     /// By the relay of their one payee.
     BoundNotes(RelayId),
-    /// Those that are spent, and undecided.
-    SoldNotes(RelayId),
+    /// Undecided bound notes, by the sizes of their purses, largest first. Only unspent ones have an amount.
+    InPurses(RelayId, Reverse<Amount>),
 }
 
 /// What the indexes need to know of one payment.
@@ -40,7 +40,7 @@ pub(super) struct Entry {
     is_undecided: bool,
     is_unspent_note: bool,
     bound_at: Option<RelayId>,
-    is_in_a_sale: bool,
+    purse_size: Option<Amount>,
 }
 
 impl Entry {
@@ -52,7 +52,7 @@ impl Entry {
             is_undecided: payment.outcome().is_none(),
             is_unspent_note: payment.unspent_note().is_some(),
             bound_at: payment.unspent_note().and_then(|it| it.binding).map(|it| it.relay),
-            is_in_a_sale: payment.draw == Draw::InASale && payment.outcome().is_none(),
+            purse_size: payment.purse_size().filter(|_| payment.outcome().is_none()),
         }
     }
 
@@ -64,8 +64,11 @@ impl Entry {
         let is_large = self.is_undecided && Size::bare(amount).cap > SMALL.cap;
         let sums =
             sums.chain(is_large.then(|| Sum::OfSize(to, Reverse(*class_of(amount).start()))));
-        let sums = sums.chain(self.is_in_a_sale.then_some(Sum::SoldNotes(self.relay)));
-        sums.chain(self.bound_at.map(Sum::BoundNotes)).map(move |sum| (sum, amount))
+        let in_purse = self.purse_size.map(|size| {
+            let sum = Sum::InPurses(self.bound_at.unwrap_or(self.relay), Reverse(*class_of(size).end()));
+            (sum, if self.is_unspent_note { amount } else { 0 })
+        });
+        sums.chain(self.bound_at.map(Sum::BoundNotes)).map(move |sum| (sum, amount)).chain(in_purse)
     }
 }
 
@@ -167,8 +170,16 @@ impl PaymentIndex {
         over.map(|it| it.amount).sum()
     }
 
-    pub fn in_notes_sold_at(&self, relay: RelayId) -> Amount {
-        self.sums.get(Sum::SoldNotes(relay)).amount
+    /// A bound on the largest purse or sale that is bound to `relay`'s phones, and what the notes add
+    /// up to whose purses have no size, as they are from 0.9.0.
+    pub fn purses_at(&self, relay: RelayId) -> (Amount, Amount) {
+        let [first, last] = [Amount::MAX, 0].map(|it| Sum::InPurses(relay, Reverse(it)));
+        let largest = match self.sums.first_in(first..=last) {
+            Some(Sum::InPurses(_, Reverse(size))) => size,
+            _ => 0,
+        };
+        let sized: Amount = self.sums.range(first..=last).map(|it| it.amount).sum();
+        (largest, self.notes_bound_at(relay).amount.saturating_sub(sized))
     }
 
     pub fn notes_bound_at(&self, relay: RelayId) -> Tally {

@@ -292,8 +292,8 @@ impl Payments {
     }
 
     /// For a bound note that has just been given its notice.
-    pub fn keep_draw(&mut self, hash: &PaymentHash) {
-        self.change(hash, |it| it.draw = Draw::InASale);
+    pub fn keep_draw(&mut self, hash: &PaymentHash, purse_size: Option<Amount>) {
+        self.change(hash, |it| it.draw = purse_size.map_or(Draw::Own, Draw::InAPurse));
     }
 
     /// For a payment that is held. One between two of this relay's phones takes no trunk.

@@ -76,8 +76,9 @@ pub(super) enum Draw {
     Own,
     /// It was saved before its payee's relay was known, so that has set nothing aside for it.
     None,
-    /// A bound note that is spent. The cap for its whole sale stays drawn until it is decided.
-    InASale,
+    /// A bound note, with which its purse took so much of a trunk. That stays drawn until it is decided.
+    /// No sale is larger than what the latest of its notes has here.
+    InAPurse(Amount),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -141,6 +142,16 @@ impl Payment {
 
     pub fn counting_in(self, counted_in: Option<Hour>) -> Self {
         Self { counted_in, ..self }
+    }
+
+    /// For a note that is bound to a peer's phone.
+    pub fn in_a_purse(self, on_trunk: Option<Amount>) -> Self {
+        Self { draw: on_trunk.map_or(self.draw, Draw::InAPurse), ..self }
+    }
+
+    /// `None` for a note of 0.9.0 too.
+    pub fn purse_size(&self) -> Option<Amount> {
+        if let Draw::InAPurse(size) = self.draw { Some(size) } else { None }
     }
 
     pub fn counted_in(&self) -> Option<Hour> {

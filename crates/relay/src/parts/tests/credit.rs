@@ -5,6 +5,7 @@ use tallyfern_wire::{Amount, ConnectionId, Tag};
 
 use crate::fixtures::*;
 use crate::parts::Parts;
+use crate::parts::utxos::FEE_RESERVE;
 
 const COINS: Amount = 10_000_000;
 
@@ -75,4 +76,21 @@ fn whatever_a_peer_says_of_its_credit_leaves_the_relays_own_phones_their_share()
             assert_eq!(parts.mail.check(), Ok(()));
         }
     }
+}
+
+#[test]
+fn letters_that_an_earlier_release_saved_against_room_take_no_coins() {
+    let mut parts = parts();
+    open(&mut parts, 1);
+    parts.utxos = crate::fixtures::parts().utxos;
+    parts.utxos.add(coin(2), FEE_RESERVE + 40_000, None);
+    for number in 1..=40 {
+        let mut mail = letter(phone(1), number);
+        mail.origin = OWN;
+        parts.mail.post(mail, &secret(1));
+    }
+    let mut parts = upgraded(parts);
+    assert_eq!(parts.keep_cover().read_cover().cover().free(), 0);
+    parts.keep_cover().review_cover();
+    assert!(parts.keep_cover().read_cover().cover().free() > 30_000);
 }

@@ -12,7 +12,7 @@ use tallyfern_wire::{Amount, RelayId, Tag};
 use crate::borrows::PositionQuery;
 use crate::parts::channels::ChannelRecord;
 use crate::parts::peers::{Trunk, in_flight_cap};
-use crate::plan::{ALWAYS_ON_TRUNKS, Cover, Duties, Inflow, Outflow, Size};
+use crate::plan::{ALWAYS_ON_TRUNKS, Cover, Duties, Inflow, Outflow, Size, opening_cost};
 
 impl PositionQuery<'_> {
     /// It reads every trunk. For a single payment, take the `Headroom`.
@@ -27,6 +27,8 @@ impl PositionQuery<'_> {
         let letters = [true, false].map(|is_covered| self.mail.waiting_from(own, is_covered));
         let Credit { sum: amount, count, .. } =
             letters.into_iter().fold(self.payments.unanswered_to(own), Credit::with);
+        let all_letters = inflows.iter().map(|it| &it.letters).chain(&letters).map(|it| it.count);
+        let (places, [kept, wanted]) = (self.mail.places(), self.mail.places().openings());
         let mut cover = Cover {
             means,
             coins: coins.saturating_sub(sum(&|it| self.staked(it))),
@@ -34,7 +36,9 @@ impl PositionQuery<'_> {
             own: Tally { count, amount },
             firm: inflows.iter().chain([&self.floats()]).map(Inflow::firm).sum(),
             whole: inflows.iter().chain([&self.floats()]).map(Inflow::whole).sum(),
-            placed: self.mail.placed(),
+            placed: places.placed(),
+            later_letters: all_letters.sum::<u64>().saturating_sub(self.mail.payees()),
+            for_openings: kept * opening_cost(),
             wanted: 0,
             phones: self.loans.count(),
             peers: peers().count() as u64,
@@ -44,6 +48,7 @@ impl PositionQuery<'_> {
             let most = Cover { whole: cover.firm, ..cover }.quota_left(inflow);
             cover.wanted += most.min(with_all.firm().amount - inflow.firm().amount);
         }
+        cover.wanted += places.lost() + cover.for_more_openings(wanted);
         cover
     }
 

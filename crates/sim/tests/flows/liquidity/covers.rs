@@ -5,6 +5,7 @@ mod failovers;
 mod floats;
 mod mailboxes;
 mod misjudged;
+mod payees;
 mod promised_twice;
 mod top_ups;
 

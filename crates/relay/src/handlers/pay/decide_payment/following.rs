@@ -71,9 +71,10 @@ impl DecidePaymentHandler<'_> {
         let (&NoteAddress { relay, spare, bucket, .. }, notice) = (address, address.whole_notice());
         let sent = Box::new(notice.clone());
         let is_bound = self.payments.get(&hash).and_then(|it| it.unspent_note()?.binding).is_some();
+        let purse_size = self.payments.get(&hash).and_then(|it| it.purse_size());
         self.payments.spend_note(hash, Address { bucket: (bucket, 0), notice, spare, key: None });
         self.send_notice(hash, relay, sent);
-        is_bound.then(|| self.payments.keep_draw(&hash));
+        is_bound.then(|| self.payments.keep_draw(&hash, purse_size));
         self.follow_payee(hash);
     }
 

@@ -5,13 +5,14 @@
 //! and waits until the peers have given it back.
 
 mod floats;
+mod payees;
 
 use tallyfern_wire::credit::{Credit, Draws, Grant};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::Rejection;
-use tallyfern_wire::{Amount, PaymentHash, PhoneId, RelayId};
+use tallyfern_wire::{Amount, PaymentHash, RelayId};
 
 use crate::borrows::KeepCoverHandler;
 use crate::parts::loans::Headroom;
@@ -31,7 +32,7 @@ impl KeepCoverHandler<'_> {
     /// Once a block.
     pub fn review_cover(&mut self) {
         for phone in self.loans.take_changed() {
-            self.mail.place_room(phone, self.room_of(phone), self.settings.id);
+            self.place(phone);
             self.end_float_if_gone(phone);
         }
         self.mail.floats_mut().forget_ended(self.chain.height());
@@ -42,6 +43,8 @@ impl KeepCoverHandler<'_> {
             }
         }
         self.read_cover();
+        self.place_letters_of_earlier_releases();
+        self.keep_openings();
     }
 
     /// Once a block, after trunks have taken their coins.
@@ -284,19 +287,18 @@ impl KeepCoverHandler<'_> {
         (cover, before): (Cover, Inflow),
     ) {
         let Some(mail) = self.mail.get((origin, hash)) else { return };
-        let (amount, has_draw) = (summand(mail.letter.face), mail.is_covered());
-        if origin == self.settings.id {
-            if !has_draw {
-                // It was saved before its payee was known to be here, and cannot be refused.
-                self.mail.set_covered((origin, hash), true);
-                self.promise(cover.with_own(amount));
-            }
-            return;
+        let (payee, amount, has_draw) = (mail.payee, summand(mail.letter.face), mail.is_covered());
+        if origin != self.settings.id {
+            let is_kept = has_draw && self.mail.grants_mut().draw(origin, amount);
+            self.mail.set_covered((origin, hash), is_kept);
+            self.promise(cover.with_inflow([before, self.position().inflow(origin)]));
+            self.cover_letter((origin, hash));
+        } else if !has_draw {
+            // It was saved before its payee was known to be here, and cannot be refused.
+            self.mail.set_covered((origin, hash), true);
+            self.promise(cover.with_own(amount));
         }
-        let is_kept = has_draw && self.mail.grants_mut().draw(origin, amount);
-        self.mail.set_covered((origin, hash), is_kept);
-        self.promise(cover.with_inflow([before, self.position().inflow(origin)]));
-        self.cover_letter((origin, hash));
+        self.keep_opening_for(payee);
     }
 
     /// Tells whether coins are set aside for the letter, as they must be for a ticket. If none are,
@@ -313,18 +315,5 @@ impl KeepCoverHandler<'_> {
             self.change(origin, |mail| mail.set_covered(name, true));
         }
         fits
-    }
-
-    /// For the letters that wait. A top-up counts from the block in which it takes the relay's coins.
-    fn room_of(&self, phone: PhoneId) -> Amount {
-        let confirmed = self.channels.attempts_of(phone).find(|(_, it)| it.is_in_a_block());
-        let tag = confirmed.map(|(tag, _)| tag).or_else(|| self.channels.current(&phone));
-        let Some(record) = tag.and_then(|it| self.channels.get(&it)) else { return 0 };
-        let state = record.channel.newest_state();
-        let claims = state
-            .claims
-            .iter()
-            .filter(|_| !self.mail.is_revealed(record.channel.terms().tag(), state));
-        state.balances.host + claims.map(|it| it.amount).sum::<Amount>()
     }
 }

@@ -159,3 +159,21 @@ fn a_payee_that_must_move_goes_to_a_relay_that_can_deliver_what_follows_her() {
         collect_within(&mut world, TRADER, 5_000_000, 2 * PROMISE_MS);
     }
 }
+
+#[test]
+fn a_large_purse_that_has_lapsed_keeps_no_cap_beside_small_ones() {
+    let mut world = rich_and_poor(10_000_000);
+    let needed = |it: &World| it.leader_status(1).liquidity.needed;
+    for buyer in (2..18).step_by(2) {
+        world.keep_purse(buyer, 100_000, 100_000, Some(TRADER)).unwrap();
+        visit(&mut world, buyer);
+    }
+    run_blocks(&mut world, 10);
+    let (before, blocks) = (needed(&world), world.margins().cutoff_blocks() + 40);
+    world.keep_purse(BUYER, 800_000, blocks, Some(TRADER)).unwrap();
+    visit(&mut world, BUYER);
+    run_blocks(&mut world, 2);
+    assert!(needed(&world) > before + 2_000_000);
+    run_blocks(&mut world, blocks + 10);
+    assert!(needed(&world) < before + 50_000, "{} is kept, and was {before}", needed(&world));
+}
