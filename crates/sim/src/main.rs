@@ -33,6 +33,11 @@ struct Options {
     /// The network's margins, for runs with faults. A cheat always meets the long ones.
     #[arg(long, value_enum, default_value_t = MarginsName::Short)]
     margins: MarginsName,
+    // Off, as a fifth of the seeds have limited funds anyway. Run it after any change to a relay's
+    // cover (journal 11703).
+    /// Give each relay so little that it is often full.
+    #[arg(long, conflicts_with_all = ["cheat", "margins"])]
+    tight: bool,
     // Off, as it buries the findings. It shows how one came about: use it on a seed that fails. The
     // gain was not measured; journal 045 covers the simulator.
     /// Print every frame, event, fault and transaction.
@@ -77,6 +82,7 @@ fn main() -> ExitCode {
                     SEED.set(seed);
                     let report = match options.cheat {
                         Some(role) => rogue::run(role, seed, options.trace),
+                        None if options.tight => random::run_tight(seed, options.trace),
                         None => random::run_with(margins, seed, options.trace),
                     };
                     sender.send((seed, report)).expect("main listens");

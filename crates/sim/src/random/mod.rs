@@ -53,6 +53,11 @@ pub fn run_roomy(seed: u64, trace: bool) -> Report {
     or_panic(|| Run::new(Mix::new(seed).roomy(), trace).play())
 }
 
+/// The seed's world, with relays that are short of funds.
+pub fn run_tight(seed: u64, trace: bool) -> Report {
+    or_panic(|| Run::new(Mix::new(seed).tight(), trace).play())
+}
+
 pub(crate) fn or_panic(play: impl FnOnce() -> Report) -> Report {
     catch_unwind(AssertUnwindSafe(play)).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);

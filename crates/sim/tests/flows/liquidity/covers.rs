@@ -163,7 +163,7 @@ fn while_the_payees_relay_is_down_its_peers_save_what_their_credit_allows() {
     world.kill_relay(2);
     let saved =
         [(0, 2), (1, 5)].map(|(from, to)| (to, offer(&mut world, from, to, &[100_000; 40])));
-    assert!(saved.iter().all(|&(_, amount)| amount >= 400_000), "{saved:?} is saved");
+    assert!(saved.iter().all(|&(_, amount)| amount >= 1_000_000), "{saved:?} is saved");
     world.start_relay(2);
     run_blocks(&mut world, 5);
     saved.into_iter().for_each(|(payee, amount)| collect(&mut world, payee, amount));
@@ -175,10 +175,10 @@ fn a_new_leader_keeps_to_what_a_peer_granted_before_it_went_down() {
     (0..2).for_each(|relay| world.kill_relay(relay));
     world.start_relay(0);
     run_blocks(&mut world, 4);
-    assert_eq!(offer(&mut world, 0, 1, &[5_000_000, 150_000]), 150_000);
+    assert_eq!(offer(&mut world, 0, 1, &[5_000_000, 200_000]), 200_000);
     world.start_relay(1);
     run_blocks(&mut world, 5);
-    collect(&mut world, 1, 150_000);
+    collect(&mut world, 1, 200_000);
 }
 
 /// Phones of the poor relay pay once each, and sleep with the money that it has earned back.

@@ -1,6 +1,6 @@
 //! A relay says yes only against coins that are set aside: to its own payers, and to peers as credit.
 //!
-//! Half of what is free is with the peers unasked, so the usual payment waits for no answer, even
+//! Most of what is free is with the peers unasked, so the usual payment waits for no answer, even
 //! while this relay is down. A peer asks for more. An offer that needs idle credit has it recalled,
 //! and waits until the peers have given it back.
 

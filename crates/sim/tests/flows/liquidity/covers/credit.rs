@@ -177,3 +177,35 @@ fn a_large_purse_that_has_lapsed_keeps_no_cap_beside_small_ones() {
     run_blocks(&mut world, blocks + 10);
     assert!(needed(&world) < before + 50_000, "{} is kept, and was {before}", needed(&world));
 }
+
+#[test]
+fn a_hundred_usual_payments_are_saved_while_one_of_four_relays_is_down() {
+    let mut world = World::new(shape(4, 8, 10_000_000));
+    run_blocks(&mut world, 30);
+    world.kill_relay(1);
+    assert_eq!(offer(&mut world, BUYER, TRADER, &[10_000; 100]), 1_000_000);
+    world.start_relay(1);
+    run_blocks(&mut world, 5);
+    collect(&mut world, TRADER, 1_000_000);
+}
+
+#[test]
+fn twelve_relays_with_busy_merchants_reject_no_ordinary_payment() {
+    let (relays, phones) = (12, 48);
+    let mut world = World::new(shape(relays, phones, 10_000_000));
+    run_blocks(&mut world, 30);
+    (0..phones).for_each(|phone| world.wake(phone));
+    for round in 0..20 {
+        for payer in 2..phones {
+            let amount = [300, 1200, 700, 15_000, 2500][(round + payer) % 5];
+            let payee = if round % 2 == 0 { payer % 2 } else { (payer + round) % phones };
+            world.pay(payer, payee, amount, Expiry::After(20_000)).unwrap();
+        }
+        world.run_for(1000);
+    }
+    let sum = |of: &dyn Fn(usize) -> usize| (0..phones).map(of).sum::<usize>();
+    let ended = |it: &World| sum(&|phone| shown!(it, phone, Delivered) + shown!(it, phone, Rejected));
+    assert!(world.run_until(4 * PROMISE_MS, |it| ended(it) == 20 * (phones - 2)));
+    assert_eq!(sum(&|phone| shown!(world, phone, Rejected)), 0);
+    assert_covered(&world);
+}
