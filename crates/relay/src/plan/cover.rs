@@ -249,6 +249,11 @@ impl Cover {
         self
     }
 
+    /// With so much more room that counts in place of coins.
+    pub fn with_placed(self, room: Amount) -> Self {
+        Self { placed: self.placed + room, ..self }
+    }
+
     pub fn is_covered(&self) -> bool {
         self.set_aside().saturating_add(self.wanted) <= self.usable()
     }

@@ -60,8 +60,7 @@ impl Inflow {
     }
 }
 
-/// Room for all, whether or not their payees have some: a close, a restore or another payment can
-/// take that away. The count is of the top-ups' fees.
+/// Room for all, as their payees may have none. The count is of the top-ups' fees.
 fn cost(payments: Credit) -> Tally {
     Tally {
         count: payments.count.min(MAX_AMOUNT),

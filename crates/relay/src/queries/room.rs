@@ -11,6 +11,7 @@ use tallyfern_wire::{Amount, ConnectionId, Height, PhoneId, RelayId, Tag};
 use crate::borrows::RoomQuery;
 use crate::parts::channels::ChannelRecord;
 use crate::parts::liquidity::{MIN_TAKE_BACK, MIN_TOP_UP, is_worn};
+use crate::parts::mail::Mail;
 use crate::plan::{Size, stake};
 use crate::timing::{FRESH_TOP_UP_BLOCKS, IDLE_ROOM_BLOCKS};
 use crate::upgrade::is_outdated;
@@ -155,7 +156,7 @@ impl RoomQuery<'_> {
             let wanted = wanted.max(self.budget().room_until_next_splice(session.phone(), waiting));
             // The extra must not put the top-up out of reach.
             let wanted = wanted.min((room + self.utxos.most_for_top_up()).max(smallest));
-            let wanted = wanted.min(self.settings.max_room);
+            let wanted = wanted.min(self.most_room(session.phone(), smallest));
             return ((smallest..=wanted).contains(&wanted.min(most))
                 && wanted > room
                 && self.utxos.can_spare(wanted - room))
@@ -173,6 +174,14 @@ impl RoomQuery<'_> {
                 || before.is_some()
                 || (self.liquidity.is_short(self.chain.height()) && is_earned)))
             .then_some(kept)
+    }
+
+    /// A payment over `max_room` is saved only if its payee has the room. If another payment or a
+    /// close has taken that since, and it is now `blocked`, she gets it back.
+    pub fn most_room(&self, phone: PhoneId, blocked: Amount) -> Amount {
+        let is_it = |it: &Mail| it.is_covered() && it.letter.face.amount == blocked;
+        let is_owed = blocked > self.settings.max_room && self.mail.of(phone).any(is_it);
+        if is_owed { blocked } else { self.settings.max_room }
     }
 
     /// The room for the letters that wait, and the most that they may have. Those with no coins set

@@ -16,6 +16,7 @@ pub enum Prefix {
     Places = 0xc2,
     Floats = 0xc4,
     UnplacedPayees = 0xc5,
+    Earmarks = 0xc6,
     /// The leader's directory. Its driver writes this and the next.
     Directory = b'*',
     Reloads = b'/',

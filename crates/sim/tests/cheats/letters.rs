@@ -126,7 +126,20 @@ fn is_rejected(event: &Event) -> bool {
 }
 
 #[test]
-fn a_made_up_letter_does_not_get_the_largest_payment_refunded() {
+fn a_payment_over_the_largest_room_whose_room_another_has_taken_is_rejected() {
+    let mut world = rich_world();
+    world.pay(PAYEE, PAYER, MAX_ROOM, Expiry::After(43_200)).unwrap();
+    world.pay(PAYEE, PAYER, 1000, Expiry::After(43_200)).unwrap();
+    [PAYER, PAYEE].into_iter().for_each(|phone| world.wake(phone));
+    world.run_for(20_000);
+    (0..2).for_each(|_| _ = world.pay(PAYER, PAYEE, MAX_ROOM + 1, Expiry::After(43_200)).unwrap());
+    world.run_for(60_000);
+    assert_eq!(count_received(&world), 1);
+    assert!(shows(&world, PAYER, is_rejected), "one is neither paid nor rejected");
+}
+
+#[test]
+fn a_made_up_letter_does_not_get_a_payment_over_the_largest_room_refunded() {
     let (phone_balance, relay_funds) = (4 * MAX_ROOM, Some(100 * MAX_ROOM));
     let shape = Shape { trunk_balance: 20 * MAX_ROOM, ..shape(2) };
     let mut world = World::new(Shape { phones: 4, phone_balance, relay_funds, ..shape });
@@ -140,7 +153,7 @@ fn a_made_up_letter_does_not_get_the_largest_payment_refunded() {
     let letter = made_up(&world, &invoice, 0, MAX_ROOM + 1, expiry);
     assert!(say(&mut world.env, RELAY, PAYEES_RELAY, &letter));
     world.run_for(100);
-    world.pay(3, PAYEE, MAX_ROOM, Expiry::After(43_200)).unwrap();
+    world.pay(3, PAYEE, MAX_ROOM + 1, Expiry::After(43_200)).unwrap();
     world.run_for(2000);
     world.wake(PAYEE);
     assert!(world.run_until(30_000, |world| count_received(world) == 1), "it is not paid");
@@ -198,9 +211,9 @@ fn a_payment_that_can_never_fit_is_rejected() {
     assert_eq!(pay(&mut world, (PAYER, PAYEE), MAX_ROOM + 1), (0, 1));
     assert!(world.wallet(PAYEE).is_synced());
     assert_eq!(pay(&mut world, (PAYER, PAYEE), MAX_ROOM), (1, 1));
-    // What the payee has spent is room too, but other payments could take that first.
+    // What the payee has spent is room too.
     (0..2).for_each(|_| _ = pay(&mut world, (PAYEE, PAYER), MAX_ROOM));
-    assert_eq!(pay(&mut world, (PAYER, PAYEE), MAX_ROOM + 1), (1, 2));
+    assert_eq!(pay(&mut world, (PAYER, PAYEE), MAX_ROOM + 1), (2, 1));
 }
 
 /// A sound letter for the invoice, behind which there is no hold.

@@ -67,5 +67,6 @@ mod undone_closes;
 mod unopened;
 mod upgrades;
 mod void_fundings;
+mod waiting_offers;
 mod windows;
 mod witnesses;

@@ -6,6 +6,7 @@ use tallyfern_wire::purse::{Assignment, MAX_NOTES};
 use tallyfern_wire::{Amount, PaymentHash};
 
 use crate::borrows::PurseQuery;
+use crate::parts::payee::accepted::is_unclaimed;
 use crate::parts::purse::asks::Ask;
 use crate::parts::purse::float_ask::{FloatAsk, FloatNeed};
 use crate::parts::purse::till::Taking;
@@ -81,7 +82,7 @@ impl<'a> PurseQuery<'a> {
 
     fn is_awaited(&self, hash: PaymentHash) -> bool {
         self.accepted.get(&hash).is_some()
-            && self.incoming.get(&hash).is_none()
+            && is_unclaimed(self.incoming, &hash)
             && self.link.session().is_none_or(|it| it.inbox.face(&hash).is_none())
     }
 

@@ -45,8 +45,7 @@ impl AdmitOfferHandler<'_> {
         offer.payees_relay().filter(|&it| it != self.settings.id && !has_ended(it))
     }
 
-    /// Whether the payee's relay would top a channel up for it. The room that a payee has does not
-    /// count, as another payment may take that.
+    /// Whether the payee's relay would top any channel up for it. Or else its payee must have the room.
     fn is_within_settings(&self, offer: &Offered, whole: Whole) -> bool {
         let most = match self.creditor(offer) {
             Some(relay) => self.payments.most_for(relay).unwrap_or(Amount::MAX),
@@ -60,10 +59,8 @@ impl AdmitOfferHandler<'_> {
     fn fit(&mut self, offer: &Offered, whole: Whole) -> Fit {
         let amount = offer.face.amount;
         let [before, after] = match offer.to {
-            Destination::Payee(relay, _) if relay == self.settings.id => {
-                return self
-                    .keep_cover()
-                    .fit(|it| Some(it.with_own(amount)).filter(Cover::is_covered));
+            Destination::Payee(relay, ref address) if relay == self.settings.id => {
+                return self.keep_cover().fit_own(offer.face, &address.notice);
             }
             Destination::Payee(relay, _) => {
                 [0, amount].map(|it| self.position().outflow(relay, it))
@@ -79,7 +76,7 @@ impl AdmitOfferHandler<'_> {
 
     pub fn ask_for_credit(&mut self, connection: ConnectionId, offer: &Offered, draw: Credit) {
         if let Some(relay) = self.creditor(offer) {
-            self.keep_cover().ask(relay, (connection.0, offer.face.hash), draw);
+            self.keep_cover().ask(relay, connection.0, offer, draw);
         }
     }
 
@@ -144,17 +141,24 @@ impl AdmitOfferHandler<'_> {
         checks.into_iter().try_for_each(|(passed, reason)| passed.then_some(()).ok_or(reason))?;
         let counted_in = self.limits().check_offer(payer, &offer)?;
         let (whole, creditor) = (self.whole(payer, &offer), self.creditor(&offer));
-        self.is_within_settings(&offer, whole).then_some(()).ok_or(Rejection::Amount)?;
+        let is_usual = self.is_within_settings(&offer, whole);
+        (is_usual || !is_note).then_some(()).ok_or(Rejection::Amount)?;
         let draw = Credit { largest: whole.on_trunk, ..Credit::payment(face.amount) };
-        let has_credit = creditor.is_none_or(|it| self.payments.credit_left(it).holds(draw));
+        let has_credit = creditor.is_none_or(|it| {
+            self.payments.credit_left(it).holds(draw) && (is_usual || offer.inquiry.is_allowed)
+        });
         if let Some(reason) = offer.inquiry.refusal.filter(|_| !has_credit) {
             return Err(reason);
         }
         let may_wait = offer.inquiry.times < MOST_INQUIRIES;
+        if offer.inquiry.is_behind && may_wait && creditor.is_none() {
+            return Ok(Admitted::Later(offer.into(), None));
+        }
         let cover = match self.fit(&offer, whole) {
             Fit::Now(cover) if has_credit => cover,
             Fit::Now(_) if may_wait => return Ok(Admitted::Later(offer.into(), Some(draw))),
             Fit::Soon if may_wait => return Ok(Admitted::Later(offer.into(), None)),
+            _ if !is_usual && creditor.is_none() => return Err(Rejection::Amount),
             _ => return Err(Rejection::RelayFunds),
         };
         if cover.is_tight() {

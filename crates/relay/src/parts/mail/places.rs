@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_replica::StateView;
-use tallyfern_wire::{Amount, PhoneId, RelayId};
+use tallyfern_wire::{Amount, PaymentHash, PhoneId, RelayId};
 
 use super::{Mail, Mailboxes, summand};
 use crate::store::{LoadError, Prefix, Table, stored};
@@ -37,22 +37,34 @@ pub(crate) struct Lodging {
     pub is_paying_out: bool,
 }
 
+/// Each reading of the cover looks at all of them.
+const MOST_EARMARKS: usize = 4096;
+
 pub(crate) struct Places {
     table: Table<PhoneId, Place>,
+    /// The room that counts for payments of the relay's own phones that have no letters yet.
+    earmarks: Table<(PhoneId, PaymentHash), Amount>,
     room: Amount,
     lost: Amount,
     kept_openings: u64,
     wanted_openings: BTreeSet<PhoneId>,
 }
 
-stored!(Places: table);
+stored!(Places: table, earmarks);
 
 impl Places {
     pub(super) fn load(state: &StateView) -> Result<Self, LoadError> {
         let table = Table::<PhoneId, Place>::load(state, Prefix::Places)?;
         let all = Vec::from_iter(table.iter().map(|(&payee, &place)| (payee, place)));
-        let mut places =
-            Self { table, room: 0, lost: 0, kept_openings: 0, wanted_openings: BTreeSet::new() };
+        let earmarks = Table::load(state, Prefix::Earmarks)?;
+        let mut places = Self {
+            table,
+            earmarks,
+            room: 0,
+            lost: 0,
+            kept_openings: 0,
+            wanted_openings: BTreeSet::new(),
+        };
         all.into_iter().for_each(|(payee, place)| places.count(payee, Place::default(), place));
         Ok(places)
     }
@@ -86,6 +98,38 @@ impl Places {
         if let Some(&payee) = self.wanted_openings.first() {
             self.change(payee, |it| it.opening = Opening::Kept);
         }
+    }
+
+    pub fn may_earmark(&self) -> bool {
+        self.earmarks.len() < MOST_EARMARKS
+    }
+
+    /// For room that counts for nothing yet.
+    pub fn earmark(&mut self, name @ (payee, _): (PhoneId, PaymentHash), room: Amount) {
+        self.drop_earmark(name);
+        self.earmarks.insert(name, room);
+        self.change(payee, |it| it.room += room);
+    }
+
+    pub fn earmarks(&self) -> impl Iterator<Item = ((PhoneId, PaymentHash), Amount)> {
+        self.earmarks.iter().map(|(&name, &room)| (name, room))
+    }
+
+    /// The room now counts for the payment's letter.
+    pub fn on_letter(&mut self, name: (PhoneId, PaymentHash)) {
+        self.earmarks.remove(&name);
+    }
+
+    /// For a payment that will have no letter.
+    pub fn drop_earmark(&mut self, name @ (payee, _): (PhoneId, PaymentHash)) {
+        if let Some(room) = self.earmarks.remove(&name) {
+            self.change(payee, |it| it.take(room));
+        }
+    }
+
+    fn earmarked_for(&self, payee: PhoneId) -> Amount {
+        let [first, last] = [0, 0xff].map(|byte| (payee, PaymentHash([byte; 32])));
+        self.earmarks.range(first..=last).sum()
     }
 
     fn count(&mut self, payee: PhoneId, old: Place, new: Place) {
@@ -151,7 +195,8 @@ impl Mailboxes {
         let of_0_9 = self.of(payee).filter(|it| it.origin == own && !it.is_covered());
         Vec::from_iter(of_0_9.map(Mail::key)).into_iter().for_each(|it| self.set_covered(it, true));
         let covered = self.of(payee).filter(|it| it.is_waiting() && it.is_covered());
-        let owed = covered.map(|it| summand(it.letter.face)).fold(0, Amount::saturating_add);
+        let amounts = covered.map(|it| summand(it.letter.face));
+        let owed = amounts.fold(self.places.earmarked_for(payee), Amount::saturating_add);
         let needs_opening = lodging.needs_opening && self.has_any_for(&payee);
         self.places.change(payee, |it| {
             let (room, before) = (lodging.room.min(owed), owed.min(it.room + it.lost));

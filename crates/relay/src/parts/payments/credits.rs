@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tallyfern_replica::StateView;
 use tallyfern_wire::credit::{Credit, Draws, Grant, Totals};
-use tallyfern_wire::{Amount, RelayId};
+use tallyfern_wire::{Amount, PaymentHash, RelayId};
 
 use super::Payments;
 use crate::plan::{SMALL, Size, class_of};
@@ -53,6 +53,11 @@ impl Payments {
     /// The part of that which has a payee.
     pub fn unanswered_to(&self, relay: RelayId) -> Credit {
         self.totals.draws_on(relay)
+    }
+
+    /// Whether the payment is a part of that.
+    pub fn is_unanswered_by(&self, relay: RelayId, hash: &PaymentHash) -> bool {
+        self.get(hash).is_some_and(|it| it.draws_on() == Some(relay))
     }
 
     /// No purse has been backed beyond the credit. 0.9.0 kept a cap only for the largest note.

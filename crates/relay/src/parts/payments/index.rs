@@ -65,7 +65,8 @@ impl Entry {
         let sums =
             sums.chain(is_large.then(|| Sum::OfSize(to, Reverse(*class_of(amount).start()))));
         let in_purse = self.purse_size.map(|size| {
-            let sum = Sum::InPurses(self.bound_at.unwrap_or(self.relay), Reverse(*class_of(size).end()));
+            let sum =
+                Sum::InPurses(self.bound_at.unwrap_or(self.relay), Reverse(*class_of(size).end()));
             (sum, if self.is_unspent_note { amount } else { 0 })
         });
         sums.chain(self.bound_at.map(Sum::BoundNotes)).map(move |sum| (sum, amount)).chain(in_purse)

@@ -23,6 +23,12 @@ pub(crate) struct Inquiry {
     pub times: u32,
     /// The payee's relay has said no.
     pub refusal: Option<Rejection>,
+    /// Or yes.
+    pub is_allowed: bool,
+    /// An earlier offer of its payer waits for credit to come back, and this one must not take its coins.
+    pub is_behind: bool,
+    /// Among those that wait.
+    pub place: usize,
 }
 
 pub(crate) enum Destination {

@@ -97,9 +97,8 @@ impl Agenda {
         });
         let answered =
             self.inquiries.extract_if(hash..=hash, |_, it| it.payees_relay() == Some(by));
-        self.offers.extend(
-            answered.map(|(_, it)| Offered { inquiry: Inquiry { refusal, ..it.inquiry }, ..it }),
-        );
+        let inquiry = |it| Inquiry { refusal, is_allowed: answer.is_ok(), ..it };
+        self.offers.extend(answered.map(|(_, it)| Offered { inquiry: inquiry(it.inquiry), ..it }));
     }
 
     pub fn set_presigned(&mut self, presigned: Option<Box<Presigned>>) {
@@ -239,6 +238,7 @@ impl Session {
 
     pub fn await_answer(&mut self, mut offer: Offered, now_ms: u64, effects: &mut Effects) {
         offer.inquiry.times += 1;
+        offer.inquiry.place = self.agenda.inquiries.len();
         self.agenda.inquiries.insert(offer.face.hash, offer);
         let at_ms = *self.agenda.inquire_at_ms.get_or_insert(now_ms + INQUIRY_MS);
         effects.is_due(at_ms, Timer::Session(self.connection));
@@ -250,7 +250,9 @@ impl Session {
             .take_if(|it| effects.is_due(*it, Timer::Session(self.connection)))
             .is_some()
         {
-            offers.extend(std::mem::take(inquiries).into_values());
+            let mut waiting = Vec::from_iter(std::mem::take(inquiries).into_values());
+            waiting.sort_by_key(|it| it.inquiry.place);
+            offers.extend(waiting);
         }
     }
 

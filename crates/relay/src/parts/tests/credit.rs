@@ -69,7 +69,7 @@ fn whatever_a_peer_says_of_its_credit_leaves_the_relays_own_phones_their_share()
         for ended in [Credit::NONE, open] {
             let granted = parts.mail.grants().of(PEER).totals().granted.plus(open);
             report(&mut parts, Totals { granted, ended }, open);
-            parts.keep_cover().on_ask(PEER, (0, face(1).hash), open);
+            parts.keep_cover().on_ask(PEER, (0, face(1)), open, None);
             parts.keep_cover().review_credit();
             let free = parts.keep_cover().read_cover().cover().free();
             assert!(free >= COINS / 10, "{open:?} leaves {free}");

@@ -7,7 +7,7 @@ use bitcoin::TxIn;
 use tallyfern_admin::Tally;
 use tallyfern_channel::Channel;
 use tallyfern_wire::credit::Credit;
-use tallyfern_wire::{Amount, RelayId, Tag};
+use tallyfern_wire::{Amount, PaymentHash, PhoneId, RelayId, Tag};
 
 use crate::borrows::PositionQuery;
 use crate::parts::channels::ChannelRecord;
@@ -36,7 +36,7 @@ impl PositionQuery<'_> {
             own: Tally { count, amount },
             firm: inflows.iter().chain([&self.floats()]).map(Inflow::firm).sum(),
             whole: inflows.iter().chain([&self.floats()]).map(Inflow::whole).sum(),
-            placed: places.placed(),
+            placed: places.placed().saturating_sub(self.stale_earmarks().map(|it| it.1).sum()),
             later_letters: all_letters.sum::<u64>().saturating_sub(self.mail.payees()),
             for_openings: kept * opening_cost(),
             wanted: 0,
@@ -50,6 +50,12 @@ impl PositionQuery<'_> {
         }
         cover.wanted += places.lost() + cover.for_more_openings(wanted);
         cover
+    }
+
+    /// Those whose payments have ended or moved before they had a letter.
+    pub fn stale_earmarks(&self) -> impl Iterator<Item = ((PhoneId, PaymentHash), Amount)> {
+        let earmarks = self.mail.places().earmarks();
+        earmarks.filter(|((_, hash), _)| !self.payments.is_unanswered_by(self.settings.id, hash))
     }
 
     pub fn floats(&self) -> Inflow {

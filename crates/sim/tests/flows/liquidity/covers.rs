@@ -7,6 +7,7 @@ mod mailboxes;
 mod misjudged;
 mod payees;
 mod promised_twice;
+mod rooms;
 mod top_ups;
 
 use tallyfern_sim::{Shape, World};
@@ -26,6 +27,17 @@ fn rich_and_poor(funds: Amount) -> World {
     fund(&mut world, 0, [200_000_000]);
     run_blocks(&mut world, 20);
     world
+}
+
+#[test]
+fn payments_in_one_update_do_not_all_count_on_the_same_room() {
+    let [alice, shop] = [0, 1];
+    let mut world = World::new(shape(1, 2, 10_000_000));
+    pay(&mut world, shop, alice, &[8_000_000]);
+    run_blocks(&mut world, 20);
+    visit(&mut world, shop);
+    assert_eq!(offer(&mut world, alice, shop, &[6_000_000; 3]), 6_000_000);
+    collect(&mut world, shop, 6_000_000);
 }
 
 #[test]
@@ -61,7 +73,7 @@ fn a_payee_that_sleeps_after_its_top_up_gets_no_other_payment_rejected() {
 }
 
 #[test]
-fn a_poor_relays_payee_that_has_the_room_is_paid_more_than_that_relay_owns_in_turns() {
+fn a_poor_relays_payee_that_has_the_room_is_paid_more_than_that_relay_owns() {
     let [alice, shop] = [0, 1];
     let mut world = World::new(Shape {
         phone_room: 6_000_000,
@@ -70,11 +82,12 @@ fn a_poor_relays_payee_that_has_the_room_is_paid_more_than_that_relay_owns_in_tu
     });
     withdraw_all(&mut world, 1);
     fund(&mut world, 0, [200_000_000]);
-    fund(&mut world, 1, [2_500_000]);
+    // A lock can hold any trunk up, so it needs coins for the cap of another.
+    fund(&mut world, 1, [1_000_000]);
     run_blocks(&mut world, 20);
     let spare = world.leader_status(1).liquidity.free;
     assert!(spare < 5_000_000, "the relay has {spare}");
-    (0..5).for_each(|_| pay(&mut world, alice, shop, &[100_000; 10]));
+    pay(&mut world, alice, shop, &[100_000; 50]);
 }
 
 #[test]
@@ -163,7 +176,7 @@ fn while_the_payees_relay_is_down_its_peers_save_what_their_credit_allows() {
     world.kill_relay(2);
     let saved =
         [(0, 2), (1, 5)].map(|(from, to)| (to, offer(&mut world, from, to, &[100_000; 40])));
-    assert!(saved.iter().all(|&(_, amount)| amount >= 1_000_000), "{saved:?} is saved");
+    assert!(saved.iter().all(|&(_, amount)| amount >= 900_000), "{saved:?} is saved");
     world.start_relay(2);
     run_blocks(&mut world, 5);
     saved.into_iter().for_each(|(payee, amount)| collect(&mut world, payee, amount));

@@ -225,13 +225,25 @@ fn room_for_one_payee_strands_no_other() {
 }
 
 #[test]
+fn a_held_payment_whose_payee_has_room_gets_no_other_rejected() {
+    let [alice, shop, dan, carol] = [0, 1, 2, 3];
+    let mut world = World::new(shape(1, 4, 10_000_000));
+    pay(&mut world, shop, alice, &[6_000_000]);
+    run_blocks(&mut world, 20);
+    visit(&mut world, shop);
+    assert_eq!(offer(&mut world, alice, shop, &[4_000_000]), 4_000_000);
+    pay(&mut world, dan, carol, &[30_000]);
+}
+
+#[test]
 fn a_payee_that_is_restored_at_a_full_relay_needs_none_of_her_old_room() {
     let [alice, shop, dan, carol] = [0, 1, 2, 3];
     let mut world = World::new(Shape { penalty_window: 400, ..shape(1, 4, 10_000_000) });
     pay(&mut world, shop, alice, &[6_000_000]);
     run_blocks(&mut world, 20);
     visit(&mut world, shop);
-    let saved = offer(&mut world, alice, shop, &[4_000_000, 2_000_000]);
+    // The coins allow this much, so her room does not count for it.
+    let saved = offer(&mut world, alice, shop, &[2_000_000]);
     let wages = fill(&mut world, dan, carol);
     assert!(saved >= 2_000_000 && wages >= 30_000, "{saved} and {wages} are saved");
     collect(&mut world, carol, wages);

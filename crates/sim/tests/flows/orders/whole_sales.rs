@@ -290,7 +290,6 @@ fn the_locks_of_an_unsigned_draft_are_not_parted_if_the_next_greeting_has_no_dra
 }
 
 #[test]
-#[should_panic = "her repeats fill the link"]
 fn a_trader_submits_each_large_sale_once_on_a_narrow_link() {
     let mut market = Market::new(Shape::default(), Kind::Accepted, &[0, 2], &[PURSE]);
     (market.world.env.shape.phone_kbit_s, market.world.env.shape.phone_rtt_ms) = (Some(8), 1000);

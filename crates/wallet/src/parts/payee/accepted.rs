@@ -77,7 +77,7 @@ impl AcceptedPayments {
     /// What has yet to be claimed, of those that are confirmed or of the others.
     pub fn awaited(&self, incoming: &IncomingPayments, is_confirmed: bool) -> Amount {
         let all = self.iter().filter(|it| it.is_confirmed == is_confirmed).map(|it| it.face);
-        all.filter(|it| incoming.get(&it.hash).is_none())
+        all.filter(|it| is_unclaimed(incoming, &it.hash))
             .map(|it| it.amount)
             .fold(0, Amount::saturating_add)
     }
@@ -148,4 +148,9 @@ impl AcceptedPayments {
             self.edit().payments.remove(&hash)?;
         paid.is_none_or(|it| it.amount < amount).then_some(Event::Missed { hash, amount, memo })
     }
+}
+
+/// For a payment that is accepted. One that has been received stays so until the end of that turn.
+pub(crate) fn is_unclaimed(incoming: &IncomingPayments, hash: &PaymentHash) -> bool {
+    incoming.get(hash).is_none() && !incoming.finished().any(|it| it.face.hash == *hash)
 }

@@ -201,9 +201,10 @@ impl ClaimLettersHandler<'_> {
 
     fn note_lack_of_room(&mut self, connection: ConnectionId, amount: Amount) {
         let channel = self.sessions[&connection].tag().and_then(|tag| self.channels.open(&tag));
-        if let Some(channel) = channel.filter(|_| amount <= self.settings.max_room) {
-            let (phone, room) = (self.sessions[&connection].phone(), channel.state().balances.host);
-            let all = self.room().room_for_letters(phone, room).0.min(self.settings.max_room);
+        let phone = self.sessions[&connection].phone();
+        let most = self.room().most_room(phone, amount);
+        if let Some(room) = channel.filter(|_| amount <= most).map(|it| it.state().balances.host) {
+            let all = self.room().room_for_letters(phone, room).0.min(most);
             for lack in [amount, all].map(|it| it.saturating_sub(room)) {
                 self.liquidity.note_top_up(lack, self.utxos, self.chain.height());
             }

@@ -10,6 +10,7 @@ mod payees;
 use tallyfern_wire::credit::{Credit, Draws, Grant};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::MAX_AMOUNT;
+use tallyfern_wire::payment::{Face, Notice};
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::{Amount, PaymentHash, RelayId};
@@ -17,6 +18,7 @@ use tallyfern_wire::{Amount, PaymentHash, RelayId};
 use crate::borrows::KeepCoverHandler;
 use crate::parts::loans::Headroom;
 use crate::parts::mail::{Grants, Mailboxes, summand};
+use crate::parts::payments::Offered;
 use crate::plan::{Cover, Inflow};
 
 /// Whether the coins allow something.
@@ -31,6 +33,7 @@ pub(crate) enum Fit {
 impl KeepCoverHandler<'_> {
     /// Once a block.
     pub fn review_cover(&mut self) {
+        self.drop_stale_earmarks();
         for phone in self.loans.take_changed() {
             self.place(phone);
             self.end_float_if_gone(phone);
@@ -222,7 +225,7 @@ impl KeepCoverHandler<'_> {
         self.cover().share(self.position().inflow(relay), self.most())
     }
 
-    /// No top-up gives more than `max_room`, and the room that a payee has may go to another payment.
+    /// For more than `max_room` a peer asks each time, as the payee must have the room.
     fn most(&self) -> Amount {
         self.settings.max_room.min(self.settings.most_on_trunk())
     }
@@ -239,19 +242,33 @@ impl KeepCoverHandler<'_> {
         self.peers.tell(relay, ToPeer::Grant(grant.into()));
     }
 
-    pub fn ask(&mut self, relay: RelayId, (asker, hash): (u64, PaymentHash), draw: Credit) {
+    pub fn ask(&mut self, relay: RelayId, asker: u64, offer: &Offered, draw: Credit) {
+        let notice = offer.address().map(|it| Box::new(it.notice.clone()));
         self.payments.note_ask(relay, draw);
-        self.peers.tell(relay, ToPeer::Ask(asker, hash, draw));
+        self.peers.tell(relay, ToPeer::Ask(asker, offer.face, draw, notice));
     }
 
     /// For an offer that is beyond the peer's credit. With no answer, the peer asks again.
-    pub fn on_ask(&mut self, relay: RelayId, (asker, hash): (u64, PaymentHash), draw: Credit) {
-        if draw.sum > self.most() {
+    pub fn on_ask(
+        &mut self,
+        relay: RelayId,
+        (asker, face @ Face { hash, .. }): (u64, Face),
+        draw: Credit,
+        notice: Option<&Notice>,
+    ) {
+        let payee = |it: &Self| it.payee_in(notice?, face);
+        let has_room =
+            || payee(self).is_some_and(|it| self.has_room_for_large(relay, it, draw.sum));
+        if draw.sum > self.most() && (draw.sum > self.settings.most_on_trunk() || !has_room()) {
             return self.peers.tell(relay, ToPeer::Allowed(asker, hash, Err(Rejection::Amount)));
         }
         let draw = draw.at_most(Credit::payment(MAX_AMOUNT));
         let cover = self.cover();
-        let answer = match self.fit_inflow(relay, |it| it.with_draw(draw), cover) {
+        let fit = match self.fit_inflow(relay, |it| it.with_draw(draw), cover) {
+            Fit::Never => payee(self).map_or(Fit::Never, |it| self.fit_by_room(relay, it, draw)),
+            fit => fit,
+        };
+        let answer = match fit {
             Fit::Soon => return,
             Fit::Now(_) if !self.is_gone(relay) => {
                 let (kept, now_ms) = (self.mail.grants().of(relay).kept(), self.context.now_ms);
@@ -293,7 +310,9 @@ impl KeepCoverHandler<'_> {
             self.mail.set_covered((origin, hash), is_kept);
             self.promise(cover.with_inflow([before, self.position().inflow(origin)]));
             self.cover_letter((origin, hash));
-        } else if !has_draw {
+        } else if has_draw {
+            self.mail.places_mut().on_letter((payee, hash));
+        } else {
             // It was saved before its payee was known to be here, and cannot be refused.
             self.mail.set_covered((origin, hash), true);
             self.promise(cover.with_own(amount));

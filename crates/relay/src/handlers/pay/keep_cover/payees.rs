@@ -1,10 +1,17 @@
 //! What the cover makes of a payee's own channel: the room that she has, or the opening that she lacks.
+//!
+//! A close locks room for a penalty window, and coins it does not. So her room counts only once a
+//! top-up has given it, or if a payment to her would otherwise be rejected.
 
+use tallyfern_wire::credit::Credit;
 use tallyfern_wire::directory::RelayStatus;
-use tallyfern_wire::{Amount, PhoneId, Tag};
+use tallyfern_wire::payment::{Face, Notice};
+use tallyfern_wire::{Amount, PhoneId, RelayId, Tag};
 
+use super::Fit;
 use crate::borrows::KeepCoverHandler;
 use crate::parts::mail::Lodging;
+use crate::plan::Cover;
 
 /// Each takes a few reads from the disk.
 const PLACED_PER_BLOCK: usize = 2000;
@@ -15,9 +22,78 @@ impl KeepCoverHandler<'_> {
         self.mail.place(payee, self.lodging(payee), self.settings.id);
     }
 
+    /// For a payment between two of this relay's phones, which is admitted if it fits now.
+    pub fn fit_own(&mut self, face: Face, notice: &Notice) -> Fit {
+        let (amount, is_usual) = (face.amount, face.amount <= self.settings.max_room);
+        let in_coins = |it: Cover| Some(it.with_own(amount)).filter(Cover::is_covered);
+        let fit = if is_usual { self.fit(in_coins) } else { Fit::Never };
+        let may_earmark = matches!(fit, Fit::Never) && self.mail.places().may_earmark();
+        let Some(payee) = may_earmark.then(|| self.payee_in(notice, face)).flatten() else {
+            return fit;
+        };
+        let room = self.unplaced_room(payee).min(amount);
+        let fit = match room {
+            _ if room == amount => Fit::Now(self.cover().with_own(amount).with_placed(room)),
+            1.. if is_usual => self.fit(|it| in_coins(it.with_placed(room))),
+            _ => Fit::Never,
+        };
+        if let Fit::Now(_) = fit {
+            self.mail.places_mut().earmark((payee, face.hash), room);
+        }
+        fit
+    }
+
+    /// For a peer's draw that no coins are free for. The peer could spend its credit on any payee, so
+    /// her room counts only for her letters that have come, and that frees their coins.
+    pub(super) fn fit_by_room(&mut self, relay: RelayId, payee: PhoneId, draw: Credit) -> Fit {
+        if self.unplaced_room(payee) < draw.sum {
+            return Fit::Never;
+        } else if self.mail.unrevealed_for(payee) > self.mail.places().of(payee).room {
+            self.place(payee);
+            self.read_cover();
+        }
+        let cover = self.cover();
+        // The draws ahead of it may be letters for her in a moment.
+        let may_wait = self.mail.grants().of(relay).drawn().sum >= draw.sum;
+        match self.fit_inflow(relay, |it| it.with_draw(draw), cover) {
+            Fit::Never if may_wait && self.unplaced_room(payee) >= draw.sum => Fit::Soon,
+            fit => fit,
+        }
+    }
+
+    /// Whether the payee has the room for a payment over `max_room`, beside the peer's others.
+    pub(super) fn has_room_for_large(
+        &self,
+        relay: RelayId,
+        payee: PhoneId,
+        amount: Amount,
+    ) -> bool {
+        let letters = self.mail.of(payee).filter(|it| it.is_waiting() && it.origin == relay);
+        let letters = letters.filter(|it| it.is_covered()).map(|it| it.letter.face.amount);
+        let drawn = self.mail.grants().of(relay).drawn();
+        let large =
+            letters.chain([drawn.largest.min(drawn.sum)]).filter(|&it| it > self.settings.max_room);
+        large.fold(amount, Amount::saturating_add) <= self.room_of(payee)
+    }
+
+    pub(super) fn payee_in(&self, notice: &Notice, face: Face) -> Option<PhoneId> {
+        notice.open_for(&self.settings.link_keys, face).map(|(payee, _)| payee)
+    }
+
+    fn unplaced_room(&self, payee: PhoneId) -> Amount {
+        self.room_of(payee).saturating_sub(self.mail.places().of(payee).room)
+    }
+
+    pub(super) fn drop_stale_earmarks(&mut self) {
+        for (name, _) in Vec::from_iter(self.position().stale_earmarks()) {
+            self.mail.places_mut().drop_earmark(name);
+        }
+    }
+
     /// 0.9.0 saved payments against room, so a relay may lack the coins for them.
     pub(super) fn place_letters_of_earlier_releases(&mut self) {
-        let (payees, is_tight) = (self.mail.take_unplaced(PLACED_PER_BLOCK), self.cover().is_tight());
+        let (payees, is_tight) =
+            (self.mail.take_unplaced(PLACED_PER_BLOCK), self.cover().is_tight());
         for &payee in &payees {
             if is_tight || self.needs_opening(payee) {
                 self.place(payee);

@@ -204,7 +204,8 @@ fn twelve_relays_with_busy_merchants_reject_no_ordinary_payment() {
         world.run_for(1000);
     }
     let sum = |of: &dyn Fn(usize) -> usize| (0..phones).map(of).sum::<usize>();
-    let ended = |it: &World| sum(&|phone| shown!(it, phone, Delivered) + shown!(it, phone, Rejected));
+    let ended =
+        |it: &World| sum(&|phone| shown!(it, phone, Delivered) + shown!(it, phone, Rejected));
     assert!(world.run_until(4 * PROMISE_MS, |it| ended(it) == 20 * (phones - 2)));
     assert_eq!(sum(&|phone| shown!(world, phone, Rejected)), 0);
     assert_covered(&world);

@@ -1,5 +1,7 @@
 //! What one payee lacks or has lost takes nothing from another.
 
+use tallyfern_wallet::Opening;
+
 use super::*;
 
 const FIRM: usize = 0;
@@ -15,6 +17,13 @@ fn leave(world: &mut World, phones: impl Iterator<Item = usize> + Clone) {
     phones.for_each(|phone| world.sleep(phone));
 }
 
+/// As her app does when it finds letters.
+fn come_back(world: &mut World, phone: usize) {
+    let opening = Opening { coins: Vec::new(), balance: 0, room: 0 };
+    world.with_wallet(phone, |it| it.open(opening)).unwrap();
+    world.wake(phone);
+}
+
 fn fill_up(world: &mut World) -> Amount {
     (0..2).map(|_| (fill(world, FIRM, WORKER), run_blocks(world, 10)).0).sum()
 }
@@ -25,7 +34,10 @@ fn payees_that_have_left_get_their_channels_from_no_other_payments_coins() {
     leave(&mut world, traders.clone());
     traders.clone().for_each(|it| assert_eq!(offer(&mut world, FIRM, it, &[20_000]), 20_000));
     let wages = fill_up(&mut world);
-    traders.for_each(|trader| collect(&mut world, trader, 20_000));
+    for trader in traders {
+        come_back(&mut world, trader);
+        collect(&mut world, trader, 20_000);
+    }
     collect(&mut world, WORKER, wages);
 }
 
@@ -35,7 +47,7 @@ fn payees_that_have_left_and_are_paid_once_the_relay_is_full_strand_no_other() {
     leave(&mut world, traders.clone());
     assert_eq!(offer(&mut world, FIRM, WORKER, &[2_400_000]), 2_400_000);
     traders.clone().for_each(|it| assert_eq!(offer(&mut world, FIRM, it, &[1]), 1));
-    traders.for_each(|trader| world.wake(trader));
+    traders.for_each(|trader| come_back(&mut world, trader));
     run_blocks(&mut world, 20);
     collect(&mut world, WORKER, 2_400_000);
 }

@@ -1,8 +1,8 @@
 //! Having purses backed, and submitting assignments as their buyer or their payee.
 
-use tallyfern_wire::PaymentHash;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::purse::{Assigned, Assignment, Backing, DoubleSpend, SpendId};
+use tallyfern_wire::{PaymentHash, codec};
 
 use crate::borrows::PurseHandler;
 use crate::io::Event;
@@ -30,7 +30,7 @@ impl PurseHandler<'_> {
         asks.keep_only(&wanted);
         // Those that get no answer must not keep the others waiting.
         wanted.sort_by_cached_key(|ask| asks.due_at_ms(ask));
-        let answer_by_ms = self.context.now_ms() + self.speed().patience_ms(3);
+        let (now_ms, patience_ms) = (self.context.now_ms(), self.speed().patience_ms(3));
         for ask in wanted {
             let asks = &self.link.talk().inquiries.notes;
             let at_ms = asks.due_at_ms(&ask).max(asks.has_fewer_open_at_ms(MAX_OPEN_ASKS));
@@ -47,6 +47,10 @@ impl PurseHandler<'_> {
                 self.purses.note_submission(id, Submission::Sent);
             }
             self.link.say(&message);
+            // A large sale takes a narrow link many seconds, however much the relay says meanwhile.
+            let bytes = codec::encode(&message).len() as u64;
+            let sent_ms = self.link.connection_mut().map_or(0, |it| it.share(bytes, now_ms));
+            let answer_by_ms = sent_ms.max(now_ms) + patience_ms;
             let again_at_ms = self.link.talk().inquiries.notes.make(ask, answer_by_ms);
             self.effects.is_due(self.context, again_at_ms);
         }
