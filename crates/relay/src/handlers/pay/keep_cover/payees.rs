@@ -3,6 +3,7 @@
 //! A close locks room for a penalty window, and coins it does not. So her room counts only once a
 //! top-up has given it, or if a payment to her would otherwise be rejected.
 
+use tallyfern_channel::State;
 use tallyfern_wire::credit::Credit;
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::payment::{Face, Notice};
@@ -137,16 +138,16 @@ impl KeepCoverHandler<'_> {
         confirmed.map(|(tag, _)| tag).or_else(|| self.channels.current(&payee))
     }
 
-    /// For the letters that wait.
+    /// For the letters that wait. An update that she has yet to sign can lower it, and not raise it.
     fn room_of(&self, payee: PhoneId) -> Amount {
         let Some(record) = self.funded_channel(payee).and_then(|it| self.channels.get(&it)) else {
             return 0;
         };
-        let state = record.channel.newest_state();
-        let claims = state
-            .claims
-            .iter()
-            .filter(|_| !self.mail.is_revealed(record.channel.terms().tag(), state));
-        state.balances.host + claims.map(|it| it.amount).sum::<Amount>()
+        let room_in = |state: &State| {
+            let is_revealed = self.mail.is_revealed(record.channel.terms().tag(), state);
+            let claims = state.claims.iter().filter(|_| !is_revealed);
+            state.balances.host + claims.map(|it| it.amount).sum::<Amount>()
+        };
+        room_in(record.channel.state()).min(room_in(record.channel.newest_state()))
     }
 }
