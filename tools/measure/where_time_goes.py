@@ -161,11 +161,34 @@ def print_phase(waits: dict[str, list[Wait]], hosts: list[Host], span: tuple[int
         )
 
 
+def print_whole_run(waits: dict[str, list[Wait]], apart_ms: Sequence[int]) -> None:
+    def overlaps(wait: Wait) -> bool:
+        return wait.began_ms < apart_ms[1] and wait.began_ms + wait.ms > apart_ms[0]
+
+    row("waits", "count", "p50; p90; p99; longest")
+    row(*["---"] * 3)
+    for kind, all_waits in waits.items():
+        parts = {kind: all_waits}
+        if apart_ms:
+            parts[f"{kind}, apart"] = [it for it in all_waits if overlaps(it)]
+            parts[f"{kind}, the others"] = [it for it in all_waits if not overlaps(it)]
+        for name, part in parts.items():
+            row(name, f"{len(part):,}", ranks((it.ms for it in part), (50, 90, 99, 100)))
+
+
 def main() -> None:
     cli = argparse.ArgumentParser(description=__doc__)
     cli.add_argument("run", type=Path)
     cli.add_argument("samples", type=Path, nargs="+", help="a file for each server")
     cli.add_argument("--at", type=int, nargs="+", required=True, help="the phases' ends, in s")
+    cli.add_argument(
+        "--apart",
+        type=int,
+        nargs=2,
+        default=[],
+        metavar="S",
+        help="also give the whole run's waits without those that overlap this span",
+    )
     args = cli.parse_args()
     tick = next(lines(args.run / "clock.jsonl"))
     start_ms = tick["unix_ms"] - tick["t"]
@@ -176,6 +199,8 @@ def main() -> None:
         span = range(from_s * 1000, until_s * 1000)
         begun = {kind: [it for it in waits[kind] if it.began_ms in span] for kind in KINDS}
         print_phase(begun, hosts, (start_ms + span.start, start_ms + span.stop))
+    print("\n## The whole run\n")
+    print_whole_run(waits, [it * 1000 for it in args.apart])
 
 
 if __name__ == "__main__":

@@ -128,6 +128,8 @@ layout! {
     kbit_s: u16 = link_history.kbit_s,
     #[serde(with = "upgrade::added_since_0_9")]
     past_cheats: BTreeSet<RelayId> = channels.past_cheats,
+    #[serde(with = "upgrade::added_since_0_9")]
+    has_unlisted_coins: bool = funds.has_unlisted_coins,
 }
 
 impl Account {
@@ -172,6 +174,7 @@ impl Account {
             wake_token: KeptWakeToken::default(),
             last_closed: None,
             past_cheats: BTreeSet::new(),
+            has_unlisted_coins: false,
             accepted: AcceptedRecord::default(),
             purses: PursesRecord::default(),
             till: TillRecord::default(),
@@ -232,6 +235,7 @@ impl Parts {
                 room: account.room,
                 wish: account.wish,
                 coins: account.coins,
+                has_unlisted_coins: account.has_unlisted_coins,
                 past_fees: account.past_fees,
                 allowance: account.allowance,
             }),

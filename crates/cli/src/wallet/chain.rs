@@ -1,6 +1,6 @@
 //! `deposit`, `withdraw`, `leave` and `close`: the commands that move money on chain.
 
-use anyhow::{anyhow, bail};
+use anyhow::{anyhow, bail, ensure};
 use tallyfern_wallet::ReadOnly;
 use tallyfern_wallet::phone::{
     Address, Error, Intent, Obstacle, OwnId, Phone, Status, TransferStatus,
@@ -48,7 +48,9 @@ pub async fn deposit(
         online.phone.open_with_coins()?;
     }
     let is_taken_in = |it: &Phone| {
-        it.wallet().status() == Status::Open && it.wallet().holdings().on_chain <= 2 * SPLICE_FEE
+        it.wallet().status() == Status::Open
+            && it.wallet().holdings().on_chain <= 2 * SPLICE_FEE
+            && !it.wallet().has_unlisted_coins()
     };
     let synced = online.until_idle_or(Phone::is_up_to_date, is_taken_in).await?;
     online.refuse_read_only()?;
@@ -61,6 +63,7 @@ pub async fn deposit(
             online.printer.money(online.phone.wallet().balance().on_chain)
         );
     }
+    ensure_all_coins_count(&online.phone)?;
     if (1..=2 * SPLICE_FEE).contains(&online.phone.wallet().balance().on_chain) {
         let [fee, least] = [SPLICE_FEE, 2 * SPLICE_FEE].map(|it| online.printer.money(it));
         online.printer.warn(format_args!(
@@ -68,6 +71,15 @@ pub async fn deposit(
         ));
     }
     taken.map_or(Ok(()), |id| online.stop_at_equal(&format!("has had the faucet's coin, as {id}")))
+}
+
+pub fn ensure_all_coins_count(phone: &Phone) -> anyhow::Result<()> {
+    ensure!(
+        !phone.wallet().has_unlisted_coins(),
+        "the wallet's address has more coins than it keeps at once, so its balance lacks the \
+         smallest. Run `deposit` to take them in"
+    );
+    Ok(())
 }
 
 /// What a `leave` has begun to send goes first, as it would take any coins that are found meanwhile.

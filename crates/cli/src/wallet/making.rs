@@ -268,11 +268,12 @@ pub async fn restore(
              was wrong, name another wallet with --wallet"
         );
     }
+    let all_coins_count = super::chain::ensure_all_coins_count(&online.phone);
     ensure!(
         !online.phone.discard_if_unused()?,
         "these words have no channel and no coins on this network, so no wallet was made; \
          check each word, and their order"
     );
     printer.line(&balance);
-    Ok(())
+    all_coins_count
 }

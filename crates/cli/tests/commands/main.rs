@@ -27,6 +27,7 @@ mod leaving;
 mod live_directory;
 mod logs;
 mod lost_chain;
+mod many_coins;
 mod market;
 mod marks;
 mod month;

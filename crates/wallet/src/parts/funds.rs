@@ -25,6 +25,8 @@ pub(crate) struct FundsRecord {
     pub room: Amount,
     pub wish: Option<Wish>,
     pub coins: Vec<OwnCoin>,
+    /// The last look at the address found more that is worth a deposit than `coins` may hold.
+    pub has_unlisted_coins: bool,
     /// Of splices, and of closes that are no longer kept.
     pub past_fees: Amount,
     /// What its relay has last said of its pass.
@@ -116,6 +118,12 @@ impl Funds {
 
     pub fn add_coin(&mut self, own: OwnCoin) {
         self.edit().coins.push(own);
+    }
+
+    pub fn note_unlisted_coins(&mut self, are_there: bool) {
+        if self.has_unlisted_coins != are_there {
+            self.edit().has_unlisted_coins = are_there;
+        }
     }
 
     pub fn retain_coins(&mut self, is_kept: impl FnMut(&OwnCoin) -> bool) {

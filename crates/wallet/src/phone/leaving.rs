@@ -21,6 +21,8 @@ const DEPOSIT_WAITS: &str = "a deposit was found while the wallet is leaving. It
 pub(super) struct Errands {
     /// At its address, since it last sent anything.
     has_looked: bool,
+    /// The index of the next channel at the last look. Each deposit raises it.
+    looked_before: Option<u32>,
     looking: CoinsQuery,
     /// What it last tried to send. Coins that the chain lacks would be tried for ever.
     tried: Option<Belongings>,
@@ -168,6 +170,7 @@ impl Phone {
             (Status::Closed, _) | (Status::NoChannel, Some(_)) if !errands.has_looked => {
                 Some(Errand::Look)
             }
+            (Status::Open, None) if self.awaits_more_coins() => Some(Errand::Look),
             (Status::Closed, None) if must_collect => Some(Errand::Reopen),
             (Status::Closed, None) if self.must_move() => Some(Errand::Move),
             // It has come back for a payment, and leaves again with that.
@@ -193,6 +196,15 @@ impl Phone {
         }
     }
 
+    fn awaits_more_coins(&self) -> bool {
+        let wallet = &self.wallet;
+        wallet.has_unlisted_coins()
+            && self.errands.looked_before != Some(wallet.parts.channels.next_channel)
+            && wallet.is_up_to_date()
+            && !wallet.parts.money().has_coins_to_deposit()
+            && !wallet.has_coins_over_limit()
+    }
+
     /// A relay that has ended shows no payment, and only a channel tells the others where they go.
     fn must_move(&self) -> bool {
         let wallet = &self.wallet;
@@ -207,7 +219,8 @@ impl Phone {
             self.hold_back(&coins)?;
         }
         self.keep_found_coins(coins);
-        self.errands.has_looked = true;
+        self.errands.has_looked = self.wallet.status() != Status::Open;
+        self.errands.looked_before = Some(self.wallet.parts.channels.next_channel);
         Ok(())
     }
 

@@ -94,6 +94,12 @@ impl Wallet {
         Address(self.parts.settings.seed.coin_key().public())
     }
 
+    /// Whether the address has coins that the balance lacks, as there were too many to keep at
+    /// once. A sync looks again once its channel has taken the others in.
+    pub fn has_unlisted_coins(&self) -> bool {
+        self.parts.funds.has_unlisted_coins
+    }
+
     pub(crate) fn knows_coin(&self, coin: &Coin) -> bool {
         self.parts.unburied.is_young(coin.outpoint)
             || self.parts.funds.coins().any(|it| it.outpoint == coin.outpoint)

@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
-use tallyfern_channel::tx::COIN_SPEND_FEE;
+use tallyfern_channel::tx::{COIN_SPEND_FEE, MAX_FUNDING_COINS};
 use tallyfern_wire::chain::{Coin, is_commitment};
+use tallyfern_wire::channel::SPLICE_FEE;
 
 use crate::borrows::ScanCoinsHandler;
 use crate::parts::chain::facts::Facts;
@@ -38,6 +39,9 @@ impl ScanCoinsHandler<'_> {
             return;
         }
         coins.sort_by_key(|coin| std::cmp::Reverse(coin.amount));
+        let next_deposit = coins.iter().skip(MAX_FOUND_COINS).take(MAX_FUNDING_COINS);
+        let worth = next_deposit.fold(0, |sum, coin| coin.amount.saturating_add(sum));
+        self.funds.note_unlisted_coins(worth > 2 * SPLICE_FEE);
         for coin in coins.into_iter().take(MAX_FOUND_COINS) {
             self.keep_coin(OwnCoin { coin, channel: None });
         }
