@@ -279,7 +279,7 @@ impl RelayStore {
     /// The write that deletes a letter may be committed along with the one that stored its preimage.
     pub(crate) fn has_had_preimage(&self, preimage: Preimage) -> bool {
         self.revealed.contains(&preimage.hash())
-            || self.mail().any(|it| it.preimage == Some(preimage))
+            || self.scan(Prefix::Mail as u8).any(|(_, it)| it.windows(32).any(|it| it == preimage.0))
     }
 
     /// Of the last block that the relay has read.

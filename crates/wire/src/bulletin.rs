@@ -29,6 +29,11 @@ impl BulletinKey {
     }
 }
 
+/// A phone marks each page of its own. One that sends this instead gains only its bulletin's place.
+pub fn is_bulletin(PageUpload { page, marks, .. }: &PageUpload) -> bool {
+    marks.is_empty() && page.keep_from == page.id && page.sealed.len() == USUAL_PAGE_BYTES
+}
+
 pub fn place_of(state: StateNumber) -> PageId {
     PageId { volume: state, number: 0 }
 }

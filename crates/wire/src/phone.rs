@@ -229,6 +229,8 @@ pub enum ToRelay {
     HadChannel(Box<EarlierChannel>),
     /// Wrapped, ahead of a revocation. No copy from before that has this page, or a later one.
     NextPage(PageId),
+    /// Wrapped, ahead of a `Decline`. An earlier channel has paid this letter, so it is delivered.
+    Kept(Preimage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

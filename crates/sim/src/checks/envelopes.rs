@@ -33,6 +33,8 @@ pub(crate) struct Envelopes {
     acknowledged: BTreeMap<(Tag, StateNumber, bool), BTreeSet<Party>>,
     /// The claim records that have been sent for each state. Any one does for the others.
     claims: BTreeMap<(Tag, StateNumber), BTreeSet<Vec<u8>>>,
+    /// The penalty records that have been sent for those states since.
+    revoked_claims: BTreeMap<(Tag, StateNumber), Vec<u8>>,
 }
 
 impl Envelopes {
@@ -85,6 +87,11 @@ impl Env {
         };
         for claim in records.iter().filter(|it| is_claim(it)) {
             envelopes.claims.entry((tag, claim.state)).or_default().insert(claim.bytes.clone());
+        }
+        for penalty in records.iter().filter(|it| !is_claim(it)) {
+            if envelopes.claims.contains_key(&(tag, penalty.state)) {
+                envelopes.revoked_claims.insert((tag, penalty.state), penalty.bytes.clone());
+            }
         }
         let claimed = records.iter().find(|it| is_claim(it)).map(|it| it.state);
         let is_covered = |state| {
@@ -152,7 +159,9 @@ impl Env {
 
     fn require_claim_on_disk(&mut self, tower: Party, tag: Tag, state: StateNumber) {
         let claims = &self.wiretap.envelopes.claims[&(tag, state)];
-        let is_stored = claims.iter().any(|claim| self.is_on_disk(tower, claim));
+        // A later upload of the same batch can replace it with the penalty, which takes the lock too.
+        let penalty = self.wiretap.envelopes.revoked_claims.get(&(tag, state));
+        let is_stored = claims.iter().chain(penalty).any(|record| self.is_on_disk(tower, record));
         self.require(
             tower,
             is_stored,

@@ -161,8 +161,8 @@ fn a_payee_that_bids_as_in_a_flood_does_not_burn_its_relays_reserve() {
 /// A phone uploads junk under its own ticket. Another phone of its relay then needs a tower.
 fn assert_guarded_after_junk(stamp_seed: fn(u8) -> u8) {
     let tower_quotas = Quotas { ticket_bytes: 5000, relay_bytes: 100_000, ..Quotas::UNLIMITED };
-    let mut world = World::new(Shape { tower_quotas, ..shape(1) });
-    crate::quotas::withhold_grants(&mut world);
+    let mut world = world();
+    crate::quotas::cut_quotas(&mut world, tower_quotas);
     let channel = own_channel(&world, PAYEE);
     let ticket =
         world.env.relay_stores[0].channel(channel.terms().tag()).unwrap().ticket().unwrap();

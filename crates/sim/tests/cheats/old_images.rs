@@ -1,10 +1,15 @@
 //! An old image of a whole phone publishes nothing that a later copy has revoked, with every server
 //! honest (R8).
 
-use tallyfern_sim::{Shape, World};
-use tallyfern_wallet::{Expiry, ReadOnly};
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use tallyfern_sim::{Action, Party, Shape, World};
+use tallyfern_wallet::{Event, Expiry, ReadOnly};
 use tallyfern_wire::GroupId;
 use tallyfern_wire::directory::RelayStatus;
+use tallyfern_wire::tower::ToTower;
 
 use crate::groups::{grow, remove, retire};
 use crate::scene::*;
@@ -35,8 +40,7 @@ fn is_shown_up(world: &World, phone: usize) -> bool {
 
 /// `wakes` are those before the image is taken and after it, each with its number of frames.
 /// Tells whether the relay had the secret of the image's state.
-fn close_after_cuts(phone: usize, wakes: [u32; 2]) -> bool {
-    let mut world = World::new(Shape { phones: 2, ..shape(2) });
+fn close_after_cuts(mut world: World, phone: usize, wakes: [u32; 2]) -> bool {
     let wake = |world: &mut World, frames| {
         pay(world, PAYER);
         if phone == PAYEE {
@@ -61,9 +65,47 @@ fn close_after_cuts(phone: usize, wakes: [u32; 2]) -> bool {
 #[test]
 fn an_image_is_shown_up_wherever_a_later_wake_was_cut() {
     for (phone, before) in [(PAYER, 99), (PAYER, 4), (PAYER, 6), (PAYEE, 99), (PAYEE, 5)] {
-        let cuts = (1..10).filter(|&frames| close_after_cuts(phone, [before, frames]));
+        let cuts = (1..10).filter(|&frames| close_after_cuts(World::new(shape(2)), phone, [before, frames]));
         assert!(cuts.count() > 0);
     }
+}
+
+#[test]
+fn an_image_is_shown_up_though_only_grants_have_room() {
+    let world = || {
+        let mut world = World::new(shape(2));
+        visit(&mut world, PAYER);
+        world.env.shape.tower_quotas.relay_bytes = 0;
+        world.restart_towers();
+        world.run_for(5000);
+        world
+    };
+    assert!((1..10).filter(|&frames| close_after_cuts(world(), PAYER, [99, frames])).count() > 0);
+}
+
+#[test]
+fn a_channel_that_was_made_after_a_regrouping_asks_only_its_own_groups_before_a_close() {
+    let mut world = world();
+    (0..5).for_each(|_| _ = grow(&mut world));
+    visit(&mut world, PAYER);
+    world.deposit(PAYER, 50_000).unwrap();
+    world.wake(PAYER);
+    wait(&mut world, |world| shows(world, PAYER, |it| matches!(it, Event::Spliced { .. })));
+    visit(&mut world, PAYER);
+    world.kill_relay(0);
+    let asked = Rc::new(RefCell::new(BTreeSet::new()));
+    let groups = asked.clone();
+    world.tap(move |frame, env| {
+        if let (Party::Phone(PAYER), Party::Tower(tower)) = (frame.from, frame.to)
+            && frame.messages().iter().any(|it| matches!(it, ToTower::Diary(_)))
+        {
+            groups.borrow_mut().insert(env.directory.towers[usize::from(tower)].group);
+        }
+        Action::Pass
+    });
+    close(&mut world, PAYER);
+    assert_eq!(world.env.history.commitments.len(), 1);
+    assert!(asked.borrow().len() <= 4, "it asks {asked:?}");
 }
 
 #[test]

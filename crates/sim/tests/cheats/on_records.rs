@@ -122,8 +122,8 @@ fn junk_that_the_relay_stores_before_and_after_displaces_no_record() {
 #[test]
 fn a_relay_that_uses_up_its_quota_first_gets_no_preimage() {
     let tower_quotas = Quotas { relay_bytes: 6000, ..Quotas::UNLIMITED };
-    let mut world = World::new(Shape { tower_quotas, ..shape(2) });
-    crate::quotas::withhold_grants(&mut world);
+    let mut world = World::new(shape(2));
+    crate::quotas::cut_quotas(&mut world, tower_quotas);
     (1..=10).for_each(|seed| upload_junk(&mut world, Some(Secret([seed; 32]))));
     let expiry = world.height() + NEAR + 10;
     world.pay(PAYEE, PAYER, AMOUNT, tallyfern_wallet::Expiry::At(expiry)).unwrap();

@@ -23,17 +23,30 @@ const HONEST: [usize; 2] = [0, 2];
 const STRANGERS: [usize; 2] = [4, 6];
 const REQUEST: RequestId = RequestId { session: 0, number: 0 };
 
-/// As a relay does that wants its phones to find no room for their records. With no room for their
-/// pages either, they would begin no payment.
+/// As a relay does that wants its phones to find the towers full.
 pub fn withhold_grants(world: &mut World) {
+    withhold_some_grants(world, true);
+}
+
+/// Those for records, and perhaps those `of_diaries` too.
+pub fn withhold_some_grants(world: &mut World, of_diaries: bool) {
+    let end = if of_diaries { b"[" } else { b"Z" };
     for tower in 0..world.env.shape.towers {
         let store = world.tower_store(tower);
-        let grants = store.range(b"Y".to_vec()..b"Z".to_vec()).map(|it| (it.unwrap().0, None));
+        let grants = store.range(b"Y".to_vec()..end.to_vec()).map(|it| (it.unwrap().0, None));
         store.write(&grants.collect()).unwrap();
-        world.rewrite((RELAY, Party::Tower(tower)), |all| {
-            all.retain(|it| !matches!(it, ToTower::Grant(grant) if grant.diary.is_none()))
+        world.rewrite((RELAY, Party::Tower(tower)), move |all| {
+            all.retain(|it| !matches!(it, ToTower::Grant(it) if of_diaries || it.diary.is_none()))
         });
     }
+}
+
+/// Only now, as a wallet that has heard of so little room for its pages begins no payment.
+pub fn cut_quotas(world: &mut World, quotas: Quotas) {
+    world.env.shape.tower_quotas = quotas;
+    withhold_grants(world);
+    world.restart_towers();
+    world.run_for(5000);
 }
 
 fn ticket_of(world: &World, phone: usize) -> Ticket {

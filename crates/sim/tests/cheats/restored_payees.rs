@@ -1,8 +1,8 @@
 //! A payee is restored while its diary has a payment as pending (R5).
 
 use tallyfern_sim::cheats::{Job, say};
-use tallyfern_sim::{Party, World};
-use tallyfern_wallet::Event;
+use tallyfern_sim::{Action, Party, World};
+use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::phone::{ToPhone, ToRelay, Verdict};
 use tallyfern_wire::tower::ToTower;
@@ -161,4 +161,40 @@ fn a_letter_waits_if_a_late_page_has_its_payment_as_pending() {
     world.remove_taps();
     world.wake(PAYEE);
     wait(&mut world, |world| shows(world, PAYEE, is_received));
+}
+
+/// One hash is then both a hold's and a claim's, and the end of one says nothing of the other.
+#[test]
+fn a_wallet_that_has_paid_itself_gets_both_lines_back_though_the_outcome_comes_before_the_backup() {
+    let mut world = world();
+    world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Release(_))));
+    world.rewrite((RELAY, PHONE), |all| all.retain(|it| !matches!(it, ToPhone::Draft(_))));
+    world.pay(PAYEE, PAYEE, AMOUNT, Expiry::After(FAR)).unwrap();
+    visit(&mut world, PAYEE);
+    world.remove_taps();
+
+    // No page tells of the claim, and the phone hears of no end.
+    world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Page { .. })));
+    for tower in TOWERS {
+        world.rewrite((PHONE, tower), |all| all.retain(|it| !matches!(it, ToTower::Diary(_))));
+    }
+    hide_verdicts(&mut world);
+    visit(&mut world, PAYEE);
+    assert!(shows(&world, PAYEE, is_pending));
+    lose_phone(&mut world, PAYEE);
+    world.remove_taps();
+
+    let is_backup = |it: &ToPhone| matches!(it, ToPhone::BackupPart(_));
+    world.tap(move |frame, _| {
+        let is_cut = (frame.from, frame.to) == (RELAY, PHONE) && frame.messages().iter().any(is_backup);
+        if is_cut { Action::Cut } else { Action::Pass }
+    });
+    world.wake(PAYEE);
+    let is_delivered = |world: &World| {
+        let lines = world.env.phone_stores[PAYEE].payments.values();
+        lines.filter(|it| !it.is_open()).any(|it| it.outgoing().is_some())
+    };
+    assert!(world.run_until(120_000, is_delivered), "the case is not reached");
+    world.remove_taps();
+    assert!(world.run_until(120_000, |world| shows(world, PAYEE, is_received)), "its claim is lost");
 }

@@ -150,11 +150,12 @@ fn a_relay_cannot_use_up_a_channels_places_to_send_its_records_elsewhere() {
 
 #[test]
 fn a_full_group_sends_a_phone_to_the_next_and_no_further() {
-    for (full_groups, acknowledging) in [(1, vec![1]), (2, vec![])] {
+    let cases = [(1, vec![1]), (2, vec![])].into_iter();
+    for ((full_groups, acknowledging), of_diaries) in cases.flat_map(|it| [(it.clone(), false), (it, true)]) {
         let mut world = World::new(Shape { towers: 9, ..shape(1) });
         // Only now, as no channel would open with so little room for its diary.
         world.env.shape.tower_quotas = Quotas { relay_bytes: 4100, ..Quotas::UNLIMITED };
-        crate::quotas::withhold_grants(&mut world);
+        crate::quotas::withhold_some_grants(&mut world, of_diaries);
         world.restart_towers();
         world.run_for(5000);
         let home = world.env.directory.home_group(&ticket(&world).tag).0;
@@ -166,6 +167,7 @@ fn a_full_group_sends_a_phone_to_the_next_and_no_further() {
         assert!(world.hosted_channel(PAYEE).state().number > old.state().number);
         assert_eq!(groups_that_acknowledged(&world), acknowledging);
         let cause = (full_groups == 2).then_some(Obstacle::Refused(Refusal::Full));
+        let cause = of_diaries.then_some(Obstacle::DiaryFull).or(cause);
         assert_eq!(world.wallet(PAYEE).obstacle(), cause);
         if full_groups == 1 {
             world.sleep(PAYEE);

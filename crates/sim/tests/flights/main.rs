@@ -10,6 +10,7 @@ mod cuts;
 mod drafts;
 mod hellos;
 mod large_turns;
+mod late_returns;
 mod late_signatures;
 mod long_letters;
 mod merchants;

@@ -29,6 +29,8 @@ pub(crate) enum Origin {
     Writer,
     /// Only its signature can tell.
     Unknown,
+    /// The same, but the ticket's relay has brought it as its channel's bulletin.
+    Bulletin,
 }
 
 /// Who hands a page in.
@@ -206,7 +208,11 @@ impl<S: Store> Archive<S> {
         }
         new.contents.pages.insert(page.id);
         new.bytes += bytes_of(page);
-        let holder = (origin == Origin::Writer).then_some(Holder::Diary(*key));
+        let holder = match origin {
+            Origin::Writer => Some(Holder::Diary(*key)),
+            Origin::Bulletin if old.is_none() => Some(Holder::Bulletin(ticket.tag)),
+            Origin::Bulletin | Origin::Unknown => None,
+        };
         if !self.take_diary_room((old.as_ref(), &new), (carrier, reach), holder)? {
             return Ok(Filed::Full);
         }

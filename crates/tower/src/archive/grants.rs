@@ -30,6 +30,8 @@ pub(super) enum Holder {
     /// With its stamp key.
     Shelf(Tag, VerifyKey),
     Diary(DiaryName),
+    /// A channel's first. Each later one takes its place, and so needs no room.
+    Bulletin(Tag),
 }
 
 /// What has become of a grant.
@@ -125,6 +127,7 @@ impl<S: Store> Archive<S> {
         let (key, stamp_key) = match holder {
             Holder::Shelf(tag, key) => (keys::grant(&tag, resize.account), Some(key)),
             Holder::Diary(name) => (keys::diary_grant(&name, resize.account.0), None),
+            Holder::Bulletin(tag) => return self.take_bulletins_place(&tag, resize.account.0),
         };
         let is_own = |it: &Holding| it.stamp_key.is_none() || it.stamp_key == stamp_key;
         let Some(old) = self.holding(&key)?.filter(is_own) else { return Ok(false) };
@@ -141,6 +144,18 @@ impl<S: Store> Archive<S> {
         Ok(true)
     }
 
+    /// A channel's grant has one place that nothing else can fill, as an old image of its phone would
+    /// forfeit the channel for want of a bulletin (R8).
+    fn take_bulletins_place(&mut self, tag: &Tag, relay: RelayId) -> Result<bool> {
+        let place = keys::bulletins_place(tag, relay);
+        let is_free = self.holding(&keys::grant(tag, (relay, Cargo::Records)))?.is_some()
+            && self.staged.get(&place)?.is_none();
+        if is_free {
+            self.staged.put(place, vec![1]);
+        }
+        Ok(is_free)
+    }
+
     /// For a channel that is buried. Its diary stays, and so does a grant that has pages in it.
     pub(super) fn end_grants(&mut self, tag: &Tag) -> Result<()> {
         let rows: Vec<_> = self.staged.range(keys::grants_of(tag)).collect::<Result<_>>()?;
@@ -153,6 +168,10 @@ impl<S: Store> Archive<S> {
             let mut holding = self.holding(&key)?.unwrap_or_default();
             holding.channels = holding.channels.saturating_sub(1);
             self.staged.delete(of_channel);
+            let place = keys::bulletins_place(tag, relay);
+            if self.staged.get(&place)?.is_some() {
+                self.staged.delete(place);
+            }
             if cargo == Cargo::Pages && (holding.channels > 0 || holding.drawn_bytes > 0) {
                 self.staged.put(key, codec::encode(&holding));
                 continue;

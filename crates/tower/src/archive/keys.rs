@@ -51,6 +51,8 @@ const ALLOTMENT: u8 = b'A';
 const GRANT: u8 = b'Y';
 /// A diary's key, relay → `Holding`.
 const DIARY_GRANT: u8 = b'Z';
+/// Tag, relay → one byte, once a bulletin has taken its place in that channel's grant.
+const BULLETINS_PLACE: u8 = b'y';
 /// Relay → `GrantSum`.
 const GRANT_SUM: u8 = b'Q';
 /// Tag → `Spent`, for ever.
@@ -257,6 +259,10 @@ pub(super) fn diary_grant(key: &DiaryName, relay: RelayId) -> Vec<u8> {
     [&[DIARY_GRANT][..], &key.0, &relay.0.to_be_bytes()].concat()
 }
 
+pub(super) fn bulletins_place(tag: &Tag, relay: RelayId) -> Vec<u8> {
+    [&[BULLETINS_PLACE][..], &tag.0, &relay.0.to_be_bytes()].concat()
+}
+
 pub(super) fn grant_sum(relay: RelayId) -> Vec<u8> {
     [&[GRANT_SUM][..], &relay.0.to_be_bytes()].concat()
 }
@@ -306,6 +312,7 @@ pub(crate) fn is_key(key: &[u8]) -> bool {
             allotment((RelayId(0), Cargo::Records)),
             grant(&tag, (RelayId(0), Cargo::Records)),
             diary_grant(&name, RelayId(0)),
+            bulletins_place(&tag, RelayId(0)),
             grant_sum(RelayId(0)),
             spent(&tag),
             closing(0, &tag),

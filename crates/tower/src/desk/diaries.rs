@@ -7,6 +7,7 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use quick_cache::unsync::Cache;
 use tallyfern_net::ConnectionId;
 use tallyfern_wire::RelayId;
+use tallyfern_wire::bulletin::is_bulletin;
 use tallyfern_wire::crypto::{DhKey, DhPublic};
 use tallyfern_wire::diary::{
     DiaryName, DiaryRequest, Excerpt, MAX_HELD_RUNS, MAX_READ_BYTES, PageUpload, Room, pair_key,
@@ -97,7 +98,7 @@ impl DiaryDesk {
         &self,
         archive: &mut Archive<S>,
         (ticket, is_earned): (&Ticket, bool),
-        PageUpload { diary, page, .. }: &PageUpload,
+        upload @ PageUpload { diary, page, .. }: &PageUpload,
         origin: Origin,
     ) -> Result<Filed> {
         if !is_earned && !ticket.is_valid(&self.directory) {
@@ -107,6 +108,7 @@ impl DiaryDesk {
             return Ok(Filed::Full);
         }
         let carrier = if is_earned { Carrier::TicketsRelay } else { Carrier::Anybody };
+        let origin = if is_earned && is_bulletin(upload) { Origin::Bulletin } else { origin };
         archive.file_page_from(&self.directory, (diary, ticket), (page, origin), carrier)
     }
 

@@ -457,7 +457,7 @@ handler! {
         directory_lookup, incoming, last_height, link, offered_early, ownership, patience, recovery,
         relays, search, silences, towers, unburied, unopened, visits, waits;
     reads accepted, link_history, purses, till, wake_token;
-    calls money, payments, scan_coins, spend_coins;
+    calls backups, flush_link, money, payments, scan_coins, spend_coins;
 }
 
 handler! {

@@ -53,7 +53,8 @@ impl Phone {
                 Status::NoChannel | Status::Closing | Status::Closed
             );
             let wish = self.wallet.parts.funds.wish;
-            let is_unsigned = matches!(wish, Some(Wish::PayOut(it)) if it.is_unsigned_withdrawal());
+            let is_unsigned = matches!(wish, Some(Wish::PayOut(it)) if it.is_unsigned_withdrawal())
+                || self.wallet.parts.backups().withdrawal_awaits_page();
             match self.wallet.leave(to.0) {
                 Err(FundsError::NoChannel | FundsError::Funds { .. }) if is_idle => {}
                 // It follows that withdrawal, or takes its place if no towers store its id.

@@ -46,9 +46,14 @@ impl BackupsQuery<'_> {
         self.withdrawal_awaits_page() && self.diary_calls.courier.is_stuck()
     }
 
-    /// Whether a withdrawal from plain coins is unsigned for want of its page.
+    /// Whether a withdrawal is unsigned for want of its page.
     pub fn withdrawal_awaits_page(&self) -> bool {
-        matches!(self.funds.wish, Some(Wish::PayOut(it)) if it.is_unsigned_withdrawal())
+        let is_unsigned = match self.funds.wish {
+            Some(Wish::PayOut(it)) => it.is_unsigned_withdrawal(),
+            Some(Wish::Withdraw { .. }) => self.channels.next.is_none() && self.is_diary_full(),
+            _ => false,
+        };
+        is_unsigned
             && !self.diary.writer.is_written()
             && self.diary.writer.ticket().is_some()
     }

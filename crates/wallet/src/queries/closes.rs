@@ -35,9 +35,11 @@ impl ClosesQuery<'_> {
         overtaking.is_page_taken() || (self.is_home_due() && !overtaking.is_answered())
     }
 
-    /// A later copy may then have written in any group.
-    pub fn is_regrouped(&self) -> bool {
+    /// Whether a later copy may have written in any group: it went by another order of the groups, or
+    /// its diary was full and moved to where there was room.
+    pub fn may_have_strayed(&self) -> bool {
         self.channels.home.as_ref().is_some_and(|home| home.cover.is_regrouped(self.directory))
+            || !self.diary.has_ample_room()
     }
 
     /// For a page with no relay to show an old image up. Its group may not be the one where a later
@@ -45,7 +47,7 @@ impl ClosesQuery<'_> {
     pub fn must_read_first(&self) -> bool {
         let is_own = |home: &Home| home.is_exposed() && !home.is_restored() && !home.is_forced;
         self.channels.home.as_ref().is_some_and(is_own)
-            && self.is_regrouped()
+            && self.may_have_strayed()
             && !self.diary_calls.overtaking.is_answered()
     }
 

@@ -77,3 +77,6 @@ pub(crate) fn largest(coins: &[OwnCoin]) -> Vec<OwnCoin> {
 pub(crate) fn payout_secret(seed: &Secret, index: u32) -> Secret {
     seed.derive("channel payout key", &[&index.to_le_bytes()])
 }
+
+pub(crate) const OVERTAKEN: &str =
+    "the withdrawal is cancelled, as it waits for the watchtowers and the wallet is leaving";

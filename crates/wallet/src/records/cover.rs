@@ -14,7 +14,7 @@ pub(crate) struct Cover {
     /// How many penalty records a quorum of each group has acknowledged.
     acknowledged: BTreeMap<GroupId, u64>,
     has_gap: bool,
-    /// The directory's, at the channel's last update. The relay took this file for the latest then.
+    /// The directory's, at the channel's opening or last update. The relay took this file for the latest then.
     #[serde(with = "upgrade::added_since_0_9")]
     regroupings: u32,
 }

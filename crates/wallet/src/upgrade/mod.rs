@@ -7,6 +7,7 @@ use tallyfern_wire::upgrade;
 
 use crate::account::{ACCOUNT, Account};
 use crate::parts::diary::Diary;
+use crate::records::home::Home;
 
 const FIRST_WITH_DIARY: u8 = 7;
 const FIRST_WITH_PIECES: u8 = 10;
@@ -29,6 +30,9 @@ pub(crate) fn decode_account(bytes: &[u8]) -> Result<Account, DecodeError> {
     }
     if (FIRST_WITH_DIARY..FIRST_WITH_PIECES).contains(&bytes[0]) {
         account.diary.writer.retell_large_entries();
+        if account.ended.iter().any(Home::is_stranded) {
+            account.diary.read_again_for_close();
+        }
     }
     Ok(account)
 }

@@ -38,7 +38,7 @@ impl LinkPeerHandler<'_> {
                 }
                 Errand::Decline => {
                     let untold = self.mail.get((relay, hash)).filter(|it| it.owes_decline);
-                    untold.map(|_| ToPeer::Declined(hash))
+                    untold.map(|it| it.kept.map_or(ToPeer::Declined(hash), ToPeer::Claimed))
                 }
                 Errand::Claimed => {
                     let unanswered = self.mail.get((relay, hash)).filter(|it| it.verdict.is_none());

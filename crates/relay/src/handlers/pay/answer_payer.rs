@@ -72,7 +72,10 @@ impl AnswerPayerHandler<'_> {
         let (number, channel) =
             (self.channels.published_state(&tag)?, &self.channels.get(&tag)?.channel);
         let published = channel.live_states().find(|live| live.state.number == number)?;
-        (published.backed_claims().first()?.hashes.first() == Some(first))
+        let locks = published.backed_claims();
+        // R2: past its timeout a lock may have none upstream, and no honest payee begins to claim it.
+        let is_in_time = locks.iter().all(|lock| self.chain.height() < lock.timeout);
+        (is_in_time && locks.first()?.hashes.first() == Some(first))
             .then(|| ToPhone::Successes(tag, number, channel.successes(number)))
     }
 

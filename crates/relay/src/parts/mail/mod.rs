@@ -242,6 +242,10 @@ impl Mailboxes {
         self.edit(name).owes_decline = owes;
     }
 
+    pub fn note_kept(&mut self, payee: PhoneId, preimage: Preimage) {
+        self.edit((payee, preimage.hash())).kept = Some(preimage);
+    }
+
     /// A letter goes once no lock rests on it, and its payee is done or can claim it no more.
     pub fn remove_if_over(
         &mut self,

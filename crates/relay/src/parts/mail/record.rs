@@ -55,6 +55,9 @@ pub(crate) struct Mail {
     /// Whether coins are set aside for it. `None` in a letter of an earlier release.
     #[serde(with = "upgrade::added_since_0_9")]
     pub(super) has_coins: Option<bool>,
+    /// Its payee has declined it as paid by an earlier channel, and has given this. It opens no lock here.
+    #[serde(with = "upgrade::added_since_0_9")]
+    pub kept: Option<Preimage>,
 }
 
 /// The order in which letters are shown: crowded ones last, and then nearest expiry first.
@@ -87,6 +90,7 @@ impl Mail {
             alias: None,
             unjudged: None,
             has_coins: Some(marks.has_draw),
+            kept: None,
         }
     }
 

@@ -115,26 +115,30 @@ fn with_pages_refused() -> World {
     world
 }
 
-#[test]
-fn a_merchant_whose_pages_are_refused_is_told_why_and_can_leave() {
-    let mut world = with_pages_refused();
-    world.wake(OWNER);
-    world.run_for(60_000);
-    assert!(!world.wallet(OWNER).is_diary_stored(), "the case is not reached");
-    assert_eq!(world.wallet(OWNER).obstacle(), Some(Obstacle::DiaryFull));
-    world.leave(OWNER).unwrap();
+fn assert_leaves(world: &mut World) {
+    world.leave(OWNER).expect("it cannot leave");
     assert!(world.run_until(300_000, |world| world.wallet(OWNER).holdings().total() == 0));
 }
 
-/// A firm that has only its grant pays wages until its diary is full.
-fn firm_with_full_diary() -> World {
-    let mut world = market(3);
+#[test]
+fn a_merchant_whose_pages_are_refused_is_told_why_and_can_leave() {
+    let mut world = with_pages_refused();
+        world.wake(OWNER);
+        world.run_for(60_000);
+        assert!(!world.wallet(OWNER).is_diary_stored(), "the case is not reached");
+        assert_eq!(world.wallet(OWNER).obstacle(), Some(Obstacle::DiaryFull));
+        assert_leaves(&mut world);
+}
+
+/// A firm that has only its grants pays wages until its diary is full.
+fn firm_with_full_diary(towers: u16) -> World {
+    let mut world = market(towers);
     hold(&mut world, OWNER, BUYERS[1], DAY);
     set_quotas(&mut world, Quotas { relay_bytes: 0, ..Quotas::UNLIMITED });
     hold(&mut world, OWNER, OTHER, DAY);
     let (invoice, memo) = (world.wallet(OTHER).invoice(), "x".repeat(140));
     let first = Order { id: 0, invoice, amount: PRICE, memo, expiry: DAY };
-    let wages = (1000..2000).map(|id| Order { id, ..first.clone() }).collect();
+    let wages = (1000..).take(1000 * usize::from(towers / 3)).map(|id| Order { id, ..first.clone() }).collect();
     world.with_wallet(OWNER, |wallet| wallet.pay_all(wages)).unwrap();
     (0..3).for_each(|_| stay(&mut world, OWNER));
     assert_eq!(world.wallet(OWNER).obstacle(), Some(Obstacle::DiaryFull));
@@ -143,7 +147,7 @@ fn firm_with_full_diary() -> World {
 
 #[test]
 fn a_full_diary_still_shows_an_old_image_up() {
-    let mut world = firm_with_full_diary();
+    let mut world = firm_with_full_diary(3);
     let image = world.image(OWNER);
     [BUYERS[1], OWNER].into_iter().for_each(|phone| stay(&mut world, phone));
     assert_eq!(shown!(world, OWNER, Delivered), 1);
@@ -156,15 +160,51 @@ fn a_full_diary_still_shows_an_old_image_up() {
 
 #[test]
 fn a_firm_whose_open_wages_fill_its_diary_is_restored_and_withdraws() {
-    let mut world = firm_with_full_diary();
+    let mut world = firm_with_full_diary(3);
     restore_and_reopen(&mut world);
     assert!(withdraws(&mut world), "the withdrawal waits");
 }
 
 #[test]
-#[should_panic(expected = "it cannot leave")]
 fn a_merchant_whose_withdrawal_waits_for_room_can_leave() {
     let mut world = with_pages_refused();
     assert!(!withdraws(&mut world), "the case is not reached");
+    assert_leaves(&mut world);
+    assert_eq!(shown!(world, OWNER, Spliced), 0, "the withdrawal is paid after all");
+}
+
+#[test]
+fn a_full_diary_goes_on_at_any_group_that_has_room_and_still_shows_an_old_image_up() {
+    for group in 0..3 {
+        let mut world = firm_with_full_diary(9);
+        let (image, saved) = (world.image(OWNER), shown!(world, OWNER, Saved));
+        world.env.shape.tower_quotas = Quotas::UNLIMITED;
+        (3 * group..3 * group + 3).for_each(|tower| world.restart_tower(tower));
+        (0..3).for_each(|_| stay(&mut world, OWNER));
+        assert!(shown!(world, OWNER, Saved) > saved, "it has not found the room at {group}");
+        world.kill_relay(0);
+        world.run_image(OWNER, image);
+        world.close(OWNER).unwrap();
+        stay(&mut world, OWNER);
+        assert_eq!(crate::closers(&world), [], "it publishes a revoked state");
+    }
+}
+
+#[test]
+fn a_firm_whose_restores_have_outgrown_its_grant_is_told_why_and_can_leave() {
+    let mut world = firm_with_full_diary(3);
+    let is_outgrown = (0..5).any(|_| {
+        restore(&mut world);
+        world.run_for(120_000);
+        !world.wallet(OWNER).is_diary_stored()
+    });
+    assert!(is_outgrown, "the case is not reached");
+    assert_eq!(world.wallet(OWNER).obstacle(), Some(Obstacle::DiaryFull));
+    assert!(!withdraws(&mut world), "the case is not reached");
     world.leave(OWNER).expect("it cannot leave");
+    let bank = world.bank_key(OWNER);
+    let has_left = |world: &World| {
+        world.ledger().coins(&bank).iter().map(|it| it.amount).sum::<u64>() > BALANCE / 2
+    };
+    assert!(world.run_until(300_000, has_left));
 }

@@ -131,6 +131,8 @@ impl FollowCloseHandler<'_> {
             self.chain.broadcast(resolution.packages.drain(..));
             self.judge_close().record_fates(line, &resolution, facts.tip);
             self.claim_after_close().note_unopened_locks(line, &resolution, facts.tip);
+            // Only its relay can say whether a lock is blank, and a close that is over claims none.
+            resolution.done &= !self.unopened.may_yet_open(line);
             self.record_report(line, resolution, facts);
         }
         is_whole

@@ -10,7 +10,7 @@ use tallyfern_wire::{Amount, Height, channel};
 use crate::borrows::SpendCoinsHandler;
 use crate::io::Event;
 use crate::parts::chain::facts::Facts;
-use crate::records::coins::{OwnCoin, Payout, Wish};
+use crate::records::coins::{OVERTAKEN, OwnCoin, Payout, Wish};
 use crate::records::home::{Custody, Home};
 use crate::records::orders::FundsError;
 use crate::records::transfer::Transfer;
@@ -19,8 +19,6 @@ use crate::records::transfer::Transfer;
 const STUCK_BLOCKS: Height = 2 * SETTLE_BLOCKS;
 /// Only a close gets rid of a splice, and it costs the phone a penalty window.
 const STUCK_SPLICE_BLOCKS: Height = 30;
-const OVERTAKEN: &str =
-    "the withdrawal is cancelled, as it waits for the watchtowers and the wallet is leaving";
 
 impl SpendCoinsHandler<'_> {
     /// The coins that a payout would spend, of those that pass `test`.

@@ -296,10 +296,13 @@ impl OpenChannelHandler<'_> {
                 applying.unsent = Some(Box::new(commit));
                 // Each attempt since the last channel has used up an index.
                 let first = self.channels.homes().map(|it| it.index + 1).max().unwrap_or(0);
+                let is_splice = applying.fee.is_some();
                 let failed = applying.index.saturating_sub(first) as usize;
                 self.link.talk().application.await_answer(applying);
                 self.ask_chain().reach_chain_ahead();
-                if failed.max(self.diary.unstored_channels()) < MAX_EARLY_COMMITS {
+                // Once the relay has signed a splice, the phone cannot leave without another page.
+                let may_lack_room = is_splice && !self.diary.has_ample_room();
+                if failed.max(self.diary.unstored_channels()) < MAX_EARLY_COMMITS && !may_lack_room {
                     self.link.send_commit();
                 }
             }
@@ -311,7 +314,8 @@ impl OpenChannelHandler<'_> {
             Stage::Committed(draft, home, _) => {
                 let (funded, tx) = draft.sign(answer)?;
                 require(self.channels.next.is_none(), "a second channel")?;
-                let home = Home { channel: funded.channel, ..*home };
+                let mut home = Home { channel: funded.channel, ..*home };
+                home.cover.on_update(&self.directory);
                 self.link.say(&ToRelay::Open(Box::new(Open::Signed(tx.clone()))));
                 let (fee, withdrawn) = (applying.fee.unwrap_or(0), applying.withdrawn);
                 self.channels.await_funding(Next { home, tx, fee, withdrawn, confirmed: None });

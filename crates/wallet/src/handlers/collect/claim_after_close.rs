@@ -8,7 +8,7 @@ use tallyfern_channel::closing::{Fate, Resolution};
 use tallyfern_channel::tx::waive_claims;
 use tallyfern_channel::{LiveState, State};
 use tallyfern_wire::channel::{ClaimLock, Side};
-use tallyfern_wire::deadlines::{SETTLE_BLOCKS, is_final};
+use tallyfern_wire::deadlines::{MAX_EXPIRY_BLOCKS, SETTLE_BLOCKS, is_final};
 use tallyfern_wire::payment::Letter;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{Height, PaymentHash};
@@ -32,6 +32,8 @@ impl ClaimAfterCloseHandler<'_> {
         let state = unopened.map(|(live, _)| live.state.number);
         let is_in_time = unopened.is_some_and(|(_, published)| {
             !home.has_waived
+                // No payment lives longer, whatever timeout the relay has put on the lock.
+                && tip < published.saturating_add(MAX_EXPIRY_BLOCKS)
                 && self.claims().may_begin_claim(home, &locks, published, tip)
                 && locks.iter().all(|lock| tip + SETTLE_BLOCKS <= lock.timeout)
         });
@@ -137,7 +139,12 @@ impl ClaimAfterCloseHandler<'_> {
 
     pub fn take_locked_letters(&mut self) {
         while let Some(line) = self.unopened.take_arrival() {
+            let was_awaited = self.channels.line(line).is_some_and(|it| !it.is_closed());
             self.open_fair_locks(line);
+            // The close may be over with the last answer.
+            if was_awaited && !self.unopened.may_yet_open(line) {
+                self.chain.read_chain_now();
+            }
         }
     }
 

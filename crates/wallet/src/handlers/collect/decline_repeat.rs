@@ -27,7 +27,9 @@ impl DeclineRepeatHandler<'_> {
             // No channel lists these, so any reorg may have taken one back.
             let has_kept = !self.channels.homes().any(Home::was_undone)
                 && (is_just_kept || is_stored(&kept_key(&hash))?);
-            if has_kept || self.incoming.finished().any(is_received) || is_stored(&hash)? {
+            if has_kept {
+                self.acknowledge_end().decline_kept(hash);
+            } else if self.incoming.finished().any(is_received) || is_stored(&hash)? {
                 self.acknowledge_end().decline_repeat(hash);
             }
         }

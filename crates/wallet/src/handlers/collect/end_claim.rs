@@ -82,6 +82,10 @@ impl EndClaimHandler<'_> {
 
     /// R18: whatever the claim has paid is kept, and nothing is said of the payer.
     pub fn leave_unproved(&mut self, hash: &PaymentHash) {
+        // Then the relay must have had the preimage, whatever it says or has lost since.
+        if self.incoming.get(hash).is_some_and(|got| self.channels.is_paid_by_relay(got)) {
+            self.note_progress(hash, Progress::KnownToRelay);
+        }
         self.incoming
             .leave_unproved(hash, |line| self.channels.line(line).is_none_or(Home::is_closed));
     }
@@ -92,10 +96,7 @@ impl EndClaimHandler<'_> {
         // It says the same once a lost phone has taken the verdict, but a page tells of that first.
         let is_forfeited = self.channels.is_forfeited(got.line)
             || (has_all_pages == Some(true) && self.channels.was_forfeited_by_lost_phone(got));
-        if self.channels.is_paid_by_relay(got) {
-            // Then it must have had it.
-            self.note_progress(hash, Progress::KnownToRelay);
-        } else if is_forfeited && !got.known_to_relay {
+        if is_forfeited && !got.known_to_relay {
             self.incoming.undo_claim(hash);
         }
         self.leave_unproved(hash);
@@ -135,6 +136,12 @@ impl EndClaimHandler<'_> {
             }
         }
         self.effects.emit_all(self.incoming.receive(hash));
+    }
+
+    /// R27: the relay signs such an update only with the preimage. A restore needs a page to know that.
+    pub fn on_settled_by_update(&mut self, hash: &PaymentHash) {
+        self.note_progress(hash, Progress::KnownToRelay);
+        self.on_claim_settled(hash);
     }
 
     pub fn on_claim_settled(&mut self, hash: &PaymentHash) {

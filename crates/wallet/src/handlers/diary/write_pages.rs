@@ -207,7 +207,10 @@ impl WritePagesHandler<'_> {
             let (page, order) = (page.clone(), self.diary_groups());
             self.diary_calls.courier.on_probe(self.context.now_ms());
             self.effects.is_due(self.context, self.diary_calls.courier.probe_ms());
-            for group in self.diary.writer.groups_in_turn(order).into_iter().take(2) {
+            // An image from when room was ample looks for later pages in only two groups (R8).
+            let writer = &self.diary.writer;
+            let most = if writer.has_told_all() && writer.is_written() { usize::MAX } else { 2 };
+            for group in writer.groups_in_turn(order).into_iter().take(most) {
                 self.send_page(page.clone(), (group, Route::default()), session, None);
             }
         }

@@ -11,6 +11,17 @@ impl AcknowledgeEndHandler<'_> {
         self.diary_calls.last_words.add(self.link.relay_link(), message);
     }
 
+    /// For a payment that this wallet has kept with no verdict. Its relay may have lost the preimage
+    /// before it had passed that on, and a bare refusal would then have the payer refunded.
+    pub fn decline_kept(&mut self, hash: PaymentHash) {
+        if let Some(session) = self.link.session_mut()
+            && let Some(preimage) = session.inbox.preimage(&hash)
+        {
+            session.say_wrapped(&ToRelay::Kept(preimage));
+        }
+        self.decline_repeat(hash);
+    }
+
     pub fn decline_repeat(&mut self, hash: PaymentHash) {
         if self.claims().may_be_undone(hash) {
             return;

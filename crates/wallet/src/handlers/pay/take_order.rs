@@ -11,8 +11,9 @@ use tallyfern_wire::limits::MAX_AMOUNT;
 use tallyfern_wire::payment::{Face, PaymentSecret};
 
 use crate::borrows::TakeOrderHandler;
+use crate::io::Event;
 use crate::parts::payer::Terms;
-use crate::records::coins::{OwnCoin, Wish, largest};
+use crate::records::coins::{OVERTAKEN, OwnCoin, Wish, largest};
 use crate::records::life::lengthened;
 use crate::records::orders::{FundsError, MAX_COINS, Order, PayError};
 use crate::records::outgoing::{Expiry, Sealing};
@@ -59,7 +60,14 @@ impl TakeOrderHandler<'_> {
         if self.has_only_coins() {
             return self.spend_coins().pay_out(None, to);
         }
-        self.check_wish(&to)?;
+        match self.check_wish(&to) {
+            Err(FundsError::Busy) if self.backups().is_withdrawal_stuck() => {
+                self.effects.emit(Event::Trouble(OVERTAKEN.into()));
+                // Only the session has the splice's draft, and would sign it once towers had room.
+                self.flush_link().redial();
+            }
+            checked => checked?,
+        }
         self.funds.leave(to);
         Ok(())
     }

@@ -104,6 +104,17 @@ impl Diary {
             && !(is_splice && self.writer.has_unstored_claims())
     }
 
+    /// By the towers' last word.
+    pub fn has_ample_room(&self) -> bool {
+        self.writer.room().room() == Room::Ample
+    }
+
+    /// For a file of a release that could not read an entry in pieces, such as a published state.
+    pub fn read_again_for_close(&mut self) {
+        self.reading.take_if(|it| it.is_for_close());
+        self.reading.get_or_insert_with(|| Reading::for_close().into());
+    }
+
     /// How many entries about channels two towers have yet to get.
     pub fn unstored_channels(&self) -> usize {
         self.writer.unstored_channels()

@@ -514,6 +514,10 @@ impl Writer {
     /// A quorum of `group` has the page. If that is a probe, the diary goes where it has more room.
     pub fn note_room(&mut self, id: PageId, group: GroupId, room: Room) {
         if let Some((page, _)) = self.unstored.iter().find(|(page, _)| page.id == id) {
+            // A new page must show up each image that takes the room for ample, before the diary moves.
+            if self.room.room() == Room::Ample && room != Room::Ample {
+                self.told.remove(&Subject::Head);
+            }
             self.room.on_stored(page, room);
         } else if room > self.room.room() && self.free_places() == 0 {
             self.room.note(room);

@@ -5,12 +5,12 @@ mod sales;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_channel::{Violation, require};
-use tallyfern_wire::PaymentHash;
 use tallyfern_wire::crypto::{DhKey, Secret};
 use tallyfern_wire::limits::MAX_ANNOUNCED_LETTERS;
 use tallyfern_wire::payment::{Face, Letter, Note, PaymentSecret};
 use tallyfern_wire::phone::{Extent, Goods, Release, ToRelay};
 use tallyfern_wire::sale::Bill;
+use tallyfern_wire::{PaymentHash, Preimage, RefundHash};
 
 use crate::invariants::{Broken, holds};
 use crate::parts::payee::IncomingPayments;
@@ -38,6 +38,10 @@ impl OpenLetter {
     /// A bound note's letter can lack the words of its code, or have others.
     pub fn take_words_of(&mut self, accepted: &Accepted) {
         (self.note.memo, self.note.slip) = (accepted.memo.clone(), accepted.slip.clone());
+    }
+
+    pub fn refund_hash(&self) -> RefundHash {
+        self.note.refund_hash
     }
 
     fn is_note(&self) -> bool {
@@ -91,6 +95,12 @@ impl Inbox {
 
     pub fn face(&self, hash: &PaymentHash) -> Option<Face> {
         self.letters.get(hash).map(|letter| letter.face)
+    }
+
+    /// Only for a payment whose money this wallet has already.
+    pub fn preimage(&self, hash: &PaymentHash) -> Option<Preimage> {
+        let letter = self.letters.get(hash).or_else(|| self.early.get(hash)?.as_ref());
+        letter.map(|it| it.secret.preimage())
     }
 
     /// `None` for a letter that must not be claimed now.

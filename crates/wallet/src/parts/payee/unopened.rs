@@ -101,6 +101,11 @@ impl Unopened {
         self.wanted.values().any(|&it| it == line)
     }
 
+    /// Whether the phone would claim the line's locks, if its relay's answers allow that.
+    pub fn may_yet_open(&self, line: Line) -> bool {
+        self.lacks_letters(line) && self.locks.get(&line).is_some_and(|it| it.is_in_time)
+    }
+
     pub fn hear(&mut self, hash: PaymentHash, line: Line, letter: Option<OpenLetter>) {
         self.arrived.insert(hash, (line, letter));
     }

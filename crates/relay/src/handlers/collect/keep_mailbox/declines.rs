@@ -1,6 +1,6 @@
-//! Passing on a payee's word that an order has another payment, so that its payer need not wait.
+//! Passing on why a payee has declined a letter: its order has another payment, or it was paid before.
 
-use tallyfern_wire::{PaymentHash, PhoneId, RelayId};
+use tallyfern_wire::{PaymentHash, PhoneId, Preimage, RelayId};
 
 use crate::borrows::KeepMailboxHandler;
 use crate::parts::mail::Mail;
@@ -12,6 +12,24 @@ impl KeepMailboxHandler<'_> {
             self.peers.outbox_mut(mail.origin).push(Errand::Decline, mail.letter.face);
             self.mail.set_owes_decline((phone, hash), true);
             self.on_payee_done((phone, hash));
+        }
+    }
+
+    /// A relay that has lost its records had paid it. So its payer's relay gets the preimage as if
+    /// for a claim, and the payee gets no second credit (R5).
+    pub fn on_kept(&mut self, phone: PhoneId, preimage: Preimage) {
+        let hash = preimage.hash();
+        if self.mail.get((phone, hash)).is_some_and(Mail::is_waiting) {
+            self.mail.note_kept(phone, preimage);
+            self.on_decline_paid(phone, hash);
+        }
+    }
+
+    /// With a verdict, or with word that there is none yet.
+    pub fn on_claim_answered(&mut self, origin: RelayId, hash: PaymentHash) {
+        self.peers.outbox_mut(origin).done(Errand::Claimed, hash);
+        if self.mail.get((origin, hash)).is_some_and(|it| it.kept.is_some()) {
+            self.on_decline_taken(origin, hash);
         }
     }
 

@@ -63,7 +63,7 @@ impl UpdateChannelHandler<'_> {
             self.end_payment().on_hold_returned(hash, revoked.number);
         }
         if changes.claim_end == Some(ClaimEnd::Settled) {
-            revoked.claimed_hashes().for_each(|hash| self.end_claim().on_claim_settled(hash));
+            revoked.claimed_hashes().for_each(|hash| self.end_claim().on_settled_by_update(hash));
         }
         changes.repaid.iter().for_each(|repayment| self.incoming.finish(&repayment.hash));
         self.offer_payment().save_holds_of(revoked);

@@ -34,7 +34,7 @@ impl ReadPagesHandler<'_> {
     /// All that may have a later copy's next page, or its relay's bulletin. Under one directory that is
     /// two groups for each, as a relay can steer a page no further (R14).
     fn groups_to_ask(&mut self, directory: &Directory) -> BTreeSet<GroupId> {
-        if self.closes().is_regrouped() {
+        if self.closes().may_have_strayed() {
             return directory.keeping_groups().collect();
         }
         let order = self.diary_calls.keys(&self.settings.seed).group_order(directory);

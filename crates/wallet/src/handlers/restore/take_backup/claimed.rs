@@ -35,9 +35,11 @@ impl TakeBackupHandler<'_> {
             let paid_until =
                 paid_until.and_then(|from| (from..).find(|it| !keeping_all.contains(&(it + 1))));
             let is_restored = |line| self.channels.line(line).is_some_and(Home::is_restored);
+            // Of a payment to itself the wallet may have shown only the payer's end. Its history tells.
+            let is_own = letter.refund_hash() == self.payments().refund_token(&hash).hash();
             match self.incoming.get(&hash) {
                 _ if paid_from.is_none() && !locked.contains(&hash) => {}
-                None if self.channels.has_shown(home, &hash) => {}
+                None if self.channels.has_shown(home, &hash) && !is_own => {}
                 None if self.incoming.finished().any(|got| got.face.hash == hash) => {}
                 None => {
                     self.claim_letters().add_incoming(letter, home.line, paid_from);
