@@ -348,6 +348,9 @@ fn a_phone_whose_packets_are_all_lost_is_paid_only_in_the_drain() {
     {
         assert!(report[key].is_u64(), "{key}");
     }
+    for key in ["phone_packets_per_wake", "server_packets"] {
+        assert!(report[key].as_u64() > Some(0), "{key}");
+    }
 }
 
 #[test]

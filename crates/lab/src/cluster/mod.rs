@@ -280,6 +280,10 @@ impl Cluster {
         self.processes().snapshot(node)
     }
 
+    pub fn has_proxies(&self) -> bool {
+        !self.proxies.is_empty()
+    }
+
     /// Replaces the last partition; no sides heal it. A node belongs to the first side that has it.
     pub fn partition(&self, sides: &[Vec<Node>]) {
         self.proxies.partition(sides);

@@ -40,6 +40,10 @@ pub(super) struct Proxies {
 }
 
 impl Proxies {
+    pub fn is_empty(&self) -> bool {
+        self.routes.is_empty()
+    }
+
     /// Stands between the two nodes of each pair, whichever of them dials.
     pub async fn start(plan: &Plan, pairs: &BTreeSet<(Node, Node)>) -> anyhow::Result<Self> {
         let both_ways = pairs.iter().flat_map(|&(a, b)| [(a, b), (b, a)]);

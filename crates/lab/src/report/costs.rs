@@ -25,6 +25,7 @@ pub struct Costs {
     pub file_kb: Option<f64>,
     pub fsyncs: Option<f64>,
     pub tower_messages: Option<f64>,
+    pub server_packets: Option<f64>,
 }
 
 impl Costs {
@@ -38,6 +39,7 @@ impl Costs {
             file_kb: file_bytes.map(|bytes| each(bytes) / 1000.0),
             fsyncs: fsyncs.map(each),
             tower_messages: measured.tower_messages.map(each),
+            server_packets: measured.server_packets.map(each),
         })
     }
 }
@@ -46,6 +48,7 @@ impl fmt::Display for Costs {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:.2} ms of server CPU", self.cpu_ms)?;
         let figures = [
+            (self.server_packets, "packets between servers"),
             (self.tower_messages, "messages to towers"),
             (self.fsyncs, "fsyncs"),
             (self.file_kb, "kB to files"),

@@ -53,6 +53,9 @@ pub struct Measured {
     /// In scripted time, if all nodes ran throughout. Each tower's copy counts.
     #[serde(default)]
     pub tower_messages: Option<u64>,
+    /// In scripted time, with Raft's and the chain's. Only a run on links of packets with no proxy has it.
+    #[serde(default)]
+    pub server_packets: Option<u64>,
     #[serde(default)]
     pub servers: Servers,
     /// Each stored copy counts.
@@ -220,10 +223,11 @@ impl fmt::Display for Report {
             writeln!(f, "{heading:<14}{text}")?;
         }
         let extra = |key: &str| measured.extra.get(key)?.as_u64();
-        if let [Some(all), Some(lost), Some(bytes)] =
-            ["phone_packets", "phone_packets_lost", "phone_ip_bytes_per_wake"].map(extra)
+        let counts = ["packets", "packets_lost", "packets_per_wake", "ip_bytes_per_wake"];
+        if let [Some(all), Some(lost), Some(each), Some(bytes)] =
+            counts.map(|it| extra(&format!("phone_{it}")))
         {
-            writeln!(f, "packets       {lost} of {all} lost; {bytes} IP bytes a wake")?;
+            writeln!(f, "packets       {lost} of {all} lost; {each} a wake, of {bytes} IP bytes")?;
         }
         let Self { relay_capital_per_1000: capital, chain_txs_per_1000: txs, .. } = self;
         writeln!(f, "per 1,000     {capital:.0} of relay capital, {txs:.1} chain transactions")?;

@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::Run;
 use super::inquiry::Inquiry;
 use crate::cluster::{Cluster, Usage};
+use crate::fleet::packets::loopback_packets;
 use crate::report::{ByRole, DiskWrites, Measured, Percentiles};
 use crate::script::Node;
 
@@ -27,6 +28,7 @@ pub(super) struct Meter {
     inquiry: Inquiry,
     cpu_before_s: ByRole,
     written_before: Written,
+    packets_before: Option<u64>,
 }
 
 impl Meter {
@@ -36,7 +38,9 @@ impl Meter {
         run.cluster.forget_peaks();
         let fleet = run.fleet.usage(true).await?;
         let cpu_before_s = by_role(&nodes_usage(run, &inquiry), &fleet, |usage| usage.cpu_s);
-        Ok(Self { inquiry, cpu_before_s, written_before })
+        // A proxy would count each packet twice.
+        let packets_before = loopback_packets().filter(|_| !run.cluster.has_proxies());
+        Ok(Self { inquiry, cpu_before_s, written_before, packets_before })
     }
 
     pub async fn keep_asking(&mut self, run: &Run) -> Infallible {
@@ -44,6 +48,7 @@ impl Meter {
     }
 
     pub async fn stop(mut self, run: &Run) -> anyhow::Result<Measured> {
+        let server_packets = self.packets_before.and_then(|it| loopback_packets()?.checked_sub(it));
         let fleet = &run.fleet.usage(false).await?;
         if run.is_remote() {
             self.inquiry.ask(&run.cluster).await;
@@ -72,6 +77,7 @@ impl Meter {
             peak_rss_mb,
             disk_writes,
             tower_messages,
+            server_packets,
             servers,
             ..Measured::default()
         };

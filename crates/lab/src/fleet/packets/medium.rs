@@ -93,6 +93,7 @@ impl PacketCounts {
         let figures = self.ip_bytes.checked_div(self.wakes).map(|ip_bytes_per_wake| {
             [
                 ("phone_packets", self.packets),
+                ("phone_packets_per_wake", self.packets.div_ceil(self.wakes)),
                 ("phone_packets_lost", self.lost),
                 ("phone_packets_refused", self.refused),
                 ("phone_ip_bytes", self.ip_bytes),

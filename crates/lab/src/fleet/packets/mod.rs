@@ -11,4 +11,4 @@ mod pipe;
 
 pub use device::{Device, overruns};
 pub use medium::{Ending, PacketCounts, PipeId};
-pub use namespace::enter_own_network;
+pub use namespace::{enter_own_network, loopback_packets};

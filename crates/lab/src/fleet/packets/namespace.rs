@@ -26,6 +26,12 @@ pub fn enter_own_network() -> anyhow::Result<()> {
     Ok(())
 }
 
+/// All but the phones' packets. `None` outside a network of its own, where others' would count too.
+pub fn loopback_packets() -> Option<u64> {
+    HAS_ENTERED.load(Relaxed).then_some(())?;
+    Some(procfs::net::dev_status().ok()?.get("lo")?.sent_packets)
+}
+
 fn enter() -> anyhow::Result<()> {
     let (user, group) = (geteuid().as_raw(), getegid().as_raw());
     unshare(CloneFlags::CLONE_NEWUSER | CloneFlags::CLONE_NEWNET).context("unshare")?;
