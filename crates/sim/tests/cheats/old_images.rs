@@ -65,7 +65,8 @@ fn close_after_cuts(mut world: World, phone: usize, wakes: [u32; 2]) -> bool {
 #[test]
 fn an_image_is_shown_up_wherever_a_later_wake_was_cut() {
     for (phone, before) in [(PAYER, 99), (PAYER, 4), (PAYER, 6), (PAYEE, 99), (PAYEE, 5)] {
-        let cuts = (1..10).filter(|&frames| close_after_cuts(World::new(shape(2)), phone, [before, frames]));
+        let cuts = (1..10)
+            .filter(|&frames| close_after_cuts(World::new(shape(2)), phone, [before, frames]));
         assert!(cuts.count() > 0);
     }
 }

@@ -186,7 +186,8 @@ fn a_wallet_that_has_paid_itself_gets_both_lines_back_though_the_outcome_comes_b
 
     let is_backup = |it: &ToPhone| matches!(it, ToPhone::BackupPart(_));
     world.tap(move |frame, _| {
-        let is_cut = (frame.from, frame.to) == (RELAY, PHONE) && frame.messages().iter().any(is_backup);
+        let is_cut =
+            (frame.from, frame.to) == (RELAY, PHONE) && frame.messages().iter().any(is_backup);
         if is_cut { Action::Cut } else { Action::Pass }
     });
     world.wake(PAYEE);
@@ -196,5 +197,8 @@ fn a_wallet_that_has_paid_itself_gets_both_lines_back_though_the_outcome_comes_b
     };
     assert!(world.run_until(120_000, is_delivered), "the case is not reached");
     world.remove_taps();
-    assert!(world.run_until(120_000, |world| shows(world, PAYEE, is_received)), "its claim is lost");
+    assert!(
+        world.run_until(120_000, |world| shows(world, PAYEE, is_received)),
+        "its claim is lost"
+    );
 }

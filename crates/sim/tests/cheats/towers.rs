@@ -151,7 +151,9 @@ fn a_relay_cannot_use_up_a_channels_places_to_send_its_records_elsewhere() {
 #[test]
 fn a_full_group_sends_a_phone_to_the_next_and_no_further() {
     let cases = [(1, vec![1]), (2, vec![])].into_iter();
-    for ((full_groups, acknowledging), of_diaries) in cases.flat_map(|it| [(it.clone(), false), (it, true)]) {
+    for ((full_groups, acknowledging), of_diaries) in
+        cases.flat_map(|it| [(it.clone(), false), (it, true)])
+    {
         let mut world = World::new(Shape { towers: 9, ..shape(1) });
         // Only now, as no channel would open with so little room for its diary.
         world.env.shape.tower_quotas = Quotas { relay_bytes: 4100, ..Quotas::UNLIMITED };

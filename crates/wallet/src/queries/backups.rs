@@ -53,9 +53,7 @@ impl BackupsQuery<'_> {
             Some(Wish::Withdraw { .. }) => self.channels.next.is_none() && self.is_diary_full(),
             _ => false,
         };
-        is_unsigned
-            && !self.diary.writer.is_written()
-            && self.diary.writer.ticket().is_some()
+        is_unsigned && !self.diary.writer.is_written() && self.diary.writer.ticket().is_some()
     }
 
     /// On a slow link, payments that wait for their turn come before any page but a new channel's.

@@ -123,11 +123,11 @@ fn assert_leaves(world: &mut World) {
 #[test]
 fn a_merchant_whose_pages_are_refused_is_told_why_and_can_leave() {
     let mut world = with_pages_refused();
-        world.wake(OWNER);
-        world.run_for(60_000);
-        assert!(!world.wallet(OWNER).is_diary_stored(), "the case is not reached");
-        assert_eq!(world.wallet(OWNER).obstacle(), Some(Obstacle::DiaryFull));
-        assert_leaves(&mut world);
+    world.wake(OWNER);
+    world.run_for(60_000);
+    assert!(!world.wallet(OWNER).is_diary_stored(), "the case is not reached");
+    assert_eq!(world.wallet(OWNER).obstacle(), Some(Obstacle::DiaryFull));
+    assert_leaves(&mut world);
 }
 
 /// A firm that has only its grants pays wages until its diary is full.
@@ -138,7 +138,10 @@ fn firm_with_full_diary(towers: u16) -> World {
     hold(&mut world, OWNER, OTHER, DAY);
     let (invoice, memo) = (world.wallet(OTHER).invoice(), "x".repeat(140));
     let first = Order { id: 0, invoice, amount: PRICE, memo, expiry: DAY };
-    let wages = (1000..).take(1000 * usize::from(towers / 3)).map(|id| Order { id, ..first.clone() }).collect();
+    let wages = (1000..)
+        .take(1000 * usize::from(towers / 3))
+        .map(|id| Order { id, ..first.clone() })
+        .collect();
     world.with_wallet(OWNER, |wallet| wallet.pay_all(wages)).unwrap();
     (0..3).for_each(|_| stay(&mut world, OWNER));
     assert_eq!(world.wallet(OWNER).obstacle(), Some(Obstacle::DiaryFull));
