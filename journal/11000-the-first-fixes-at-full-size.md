@@ -33,7 +33,7 @@ The limits are counted as in 9460.
 
 ## Why the last ones were last
 
-- **They waited in the line of a new leader.** Relays 0, 12 and 30 went to a host that then led six, and whose cores were 92% busy. Relay 25 went to one that was soon slowed. Each began braked, and stayed near its floor of 35 starts a second from 71 to 113 s, so from before any host was slow.
+- **They waited in the line of a new leader.** All but eight of the missed payments were at relay 0, which has the busiest merchant. Relays 0, 12 and 30 went to a host that then led six, and whose cores were 92% busy. Relay 25 went to one that was soon slowed. Each began braked, and stayed near its floor of 35 starts a second from 71 to 113 s, so from before any host was slow.
   An old leader on the same host paid 200 a second with a line of one second. Their phones online grew by 60 to 100 a second while they saved 5 to 12 payments of the 75 that were offered. So idle phones that dialled again seem to have taken most starts.
 - **The hosts led four to six relays after the loss,** where five were planned. Two leaders were away before it, and three elections went to a replica out of turn.
 - **The brake came on about 45 times after 135 s.** The busiest merchant waited up to 13 s behind it, which alone is the p99 from 115 to 190 s.
