@@ -235,6 +235,8 @@ pub enum ToRelay {
     AskFloat(Amount),
     /// Ahead of a `Request` for a first channel: these payments will follow the phone here.
     Expect(Credit),
+    /// Wrapped, ahead of a `Decline`. An earlier channel has paid this letter, so it is delivered.
+    Kept(Preimage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
