@@ -198,11 +198,11 @@ impl KeepCoverHandler<'_> {
             return;
         }
         let (account, has_just_asked) = (grants.of(relay), grants.has_just_asked(relay, now_ms));
-        let (share, idle) = (self.share_of(relay), account.idle());
+        // What the peer has saved already comes first.
+        let has_granted = self.grant_up_to(relay, account.overdraft());
+        let (share, idle) = (self.share_of(relay), self.mail.grants().of(relay).idle());
         let unasked = if idle.is_well_under(share) { share.minus(idle) } else { Credit::NONE };
-        let more = self.affordable(relay, unasked.with(account.overdraft()));
-        if more != Credit::NONE {
-            self.change_grants(relay, |it| it.grant(relay, more));
+        if self.grant_up_to(relay, unasked) || has_granted {
             self.tell_grant(relay, None);
         }
         let account = self.mail.grants().of(relay);
@@ -211,6 +211,13 @@ impl KeepCoverHandler<'_> {
         if !has_just_asked && !account.drawn().with(share).plus(ample).holds(account.kept()) {
             self.recall(relay, share);
         }
+    }
+
+    /// Tells whether the coins and the peer's quota allowed any.
+    fn grant_up_to(&mut self, relay: RelayId, most: Credit) -> bool {
+        let more = if most == Credit::NONE { most } else { self.affordable(relay, most) };
+        let is_any = more != Credit::NONE;
+        is_any.then(|| self.change_grants(relay, |it| it.grant(relay, more))).is_some()
     }
 
     /// What the peer is to have unasked.
