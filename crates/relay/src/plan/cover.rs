@@ -26,12 +26,12 @@ const USUAL_TOP_UP_FEE: Amount = TOP_UP_FEE / 2;
 /// This part of what is spare is no peer's credit. Credit is recalled once a fifth of that has gone,
 /// so the relay's own payments do not wait for it.
 const OWN_PART: Amount = 4;
-/// With one peer, which may be down, it is this part.
-const OWN_PART_BESIDE_ONE: Amount = 3;
+/// No peer has over this part of what is spare, as its credit is stuck while it is down.
+const PEERS_PART: Amount = 2;
 /// A poor relay keeps up to half, for a few new phones and trunks.
 const LEAST_OWN: Amount = 500_000;
-/// The largest payment is this part of a peer's share, so its cap takes a third.
-const LARGEST_PART: Amount = 6;
+/// All peers' largest payments add up to this part of what is spare. Their caps take twice that.
+const LARGEST_PART: Amount = 9;
 /// At most this part of a share is for the fees of top-ups.
 const FEES_PART: Amount = 8;
 /// Any wallet that has left can have itself paid a unit, so at most this part of the coins is kept
@@ -202,13 +202,13 @@ impl Cover {
     /// The idle credit of a peer that has `inflow`. All peers can have theirs at once.
     pub fn share(&self, inflow: Inflow, most: Amount) -> Credit {
         let (spare, peers) = (self.spare(), self.peers.max(1));
-        let own = spare / if peers == 1 { OWN_PART_BESIDE_ONE } else { OWN_PART };
-        let all = spare - own.max(LEAST_OWN.min(spare / 2));
+        let own = (spare / OWN_PART).max(LEAST_OWN.min(spare / 2));
+        let all = (spare - own).min((spare / PEERS_PART).saturating_mul(peers));
         let (share, saved) = (all / peers, inflow.letters.with(inflow.drawn));
         let top_ups = (all / FEES_PART / USUAL_TOP_UP_FEE).min(self.phones);
         let count = if top_ups == self.phones { ANY_COUNT } else { top_ups / peers };
         let for_fees = top_ups * USUAL_TOP_UP_FEE / peers;
-        let largest = (share / LARGEST_PART).min(most);
+        let largest = (spare / LARGEST_PART / peers).min(most);
         let for_cap = cap(saved.with(Credit::payment(largest))).saturating_sub(cap(saved));
         match (share - for_fees).saturating_sub(for_cap) {
             sum if sum == 0 || count == 0 => Credit::NONE,

@@ -346,7 +346,7 @@ impl Mailboxes {
             )
         })?;
         let payees = BTreeSet::from_iter(letters.iter().map(|&(payee, ..)| payee));
-        self.index.owed().check(owed, payees.len())?;
+        self.index.owed().check(owed, letters.len() - payees.len())?;
         self.grants.check()?;
         self.index.check(letters)
     }

@@ -20,8 +20,8 @@ pub(super) enum Sum {
     Waiting(RelayId, bool),
     /// Those that a small trunk would not carry, largest first.
     OfSize(RelayId, bool, Reverse<Amount>),
-    /// The mailboxes that have letters.
-    Payees,
+    /// The letters that are not their mailboxes' first. Most are, and those write no row.
+    Later,
 }
 
 pub(super) struct Owed {
@@ -47,15 +47,15 @@ impl Owed {
         payees.iter().for_each(|it| _ = self.unplaced.remove(it));
     }
 
-    pub fn count_payee(&mut self, is_in: bool) {
-        self.sums.set(Sum::Payees, 0, is_in);
+    pub fn count_later(&mut self, is_in: bool) {
+        self.sums.set(Sum::Later, 0, is_in);
     }
 
     /// For each letter, while they are added up anew.
     pub fn find_payee(&mut self, payee: PhoneId) {
-        if self.unplaced.get(&payee).is_none() {
-            self.unplaced.insert(payee, ());
-            self.count_payee(true);
+        match self.unplaced.get(&payee) {
+            Some(()) => self.count_later(true),
+            None => self.unplaced.insert(payee, ()),
         }
     }
 
@@ -72,8 +72,8 @@ impl Owed {
         Self::sums(mail).for_each(|(sum, amount)| self.sums.set(sum, amount, is_in));
     }
 
-    pub fn check(&self, mut all: Vec<(Sum, Amount)>, payees: usize) -> Result<(), Broken> {
-        all.extend(std::iter::repeat_n((Sum::Payees, 0), payees));
+    pub fn check(&self, mut all: Vec<(Sum, Amount)>, later: usize) -> Result<(), Broken> {
+        all.extend(std::iter::repeat_n((Sum::Later, 0), later));
         all.push((Sum::Begun, 0));
         holds(self.sums.are_of(all), "the letters that wait add up")
     }
@@ -99,7 +99,7 @@ impl Mailboxes {
 
     /// How many mailboxes have letters.
     pub fn payees(&self) -> u64 {
-        self.index.owed().sums.get(Sum::Payees).count
+        (self.len() as u64).saturating_sub(self.index.owed().sums.get(Sum::Later).count)
     }
 
     /// Some of the payees whose letters an earlier release has left, each only once.
