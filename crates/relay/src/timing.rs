@@ -9,8 +9,9 @@ use tallyfern_wire::deadlines::{
 
 // Sessions.
 
-/// How long the greeting waits for a quorum of towers, so that the height can ride on it.
-pub(crate) const GREETING_WAIT_MS: u64 = 150;
+/// How long the greeting waits for a quorum of towers, so that the height can ride on it. A greeting
+/// without it costs its phone's offers and letters more than a round trip, and busy towers take 300 ms.
+pub(crate) const GREETING_WAIT_MS: u64 = 450;
 /// What a phone may take over an answer, besides the round trip.
 pub(crate) const PHONE_ANSWER_MS: u64 = 250;
 /// How long a phone gets no draft after it has refused one. Otherwise a stream of letters that do

@@ -32,6 +32,9 @@ impl TimeWaitsHandler<'_> {
             now_ms,
         };
         let first = scene.first_flight();
+        if session.is_greeted() && matches!(first, Stage::Idle(_)) {
+            self.gauges.stopwatches_mut().on_greeted_without_height(connection);
+        }
         let opening = (!session.is_ready() || matches!(first, Stage::Idle(_))).then_some(first);
         let answer_ms = session.presence().round_trip_ms() + PHONE_ANSWER_MS;
         let stage = |goal, hash: &_| match goal {

@@ -47,7 +47,9 @@ pub(crate) struct Stopwatches {
 struct Watches {
     /// Runs from the hello until the phone has said all that it woke to say.
     opening: Option<Watch>,
-    /// A phone that has had its height late has said all by then.
+    /// Its greeting has left without the height.
+    has_height_late: bool,
+    /// Such a phone has said all by then.
     opening_ends_ms: Option<u64>,
     /// By [`Goal`].
     payments: [BTreeMap<PaymentHash, Watch>; 2],
@@ -158,6 +160,10 @@ impl Stopwatches {
         }
     }
 
+    pub fn on_greeted_without_height(&mut self, connection: ConnectionId) {
+        self.sessions.entry(connection).and_modify(|it| it.has_height_late = true);
+    }
+
     /// Whether the phone has yet to say all that it woke to say.
     pub fn is_opening(&self, connection: ConnectionId) -> bool {
         self.sessions.get(&connection).is_some_and(|it| it.opening.is_some())
@@ -200,8 +206,7 @@ impl Stopwatches {
             stage.map(|stage| watch.enter(stage, &self.commits, now_ms)).is_some()
         };
         // What the phone could not offer without a height comes in its answer to that.
-        let is_for_height = |it: &Watch| matches!(it.stage, Stage::Idle(Holdup::Towers(_)));
-        if opening.is_none() && watches.opening.as_ref().is_some_and(is_for_height) {
+        if opening.is_none() && std::mem::take(&mut watches.has_height_late) {
             watches.opening_ends_ms = Some(now_ms + answer_ms);
         }
         if watches.opening_ends_ms.is_some_and(|ms| now_ms <= ms) {
