@@ -47,8 +47,8 @@ fn parity<'a>(pieces: impl Iterator<Item = &'a [u8]>, bytes: usize) -> Vec<u8> {
 pub enum Annex {
     /// It fits the short hello's datagram, and so goes to every address and by TCP too.
     Whole(Vec<u8>),
-    /// Datagrams for the address that usually leads. They follow the short hello, so that the link's
-    /// own width decides which of the two counts.
+    /// Datagrams that follow the short hello, so that the link's own width decides which of the two
+    /// counts.
     Cut { pieces: Vec<Vec<u8>>, spare: Option<Vec<u8>> },
 }
 

@@ -60,6 +60,19 @@ async fn a_long_hello_replaces_the_short_one_only_if_all_of_it_arrives() {
 }
 
 #[tokio::test]
+async fn a_usual_outbox_reaches_a_leader_that_is_not_at_the_first_address() {
+    for (bytes, arrives) in [(1400, true), (3001, false)] {
+        let (phone, mut server) = (Node::client(), Node::relay(&free_address(), PHONES).await);
+        let lost = [(); 2].map(|()| free_address());
+        let _silent = join_all(lost.iter().map(TcpListener::bind)).await;
+        let middlebox = Middlebox::start(&server.address, Tcp::Vanishes, |_, _| true).await;
+        call(&phone, &[&lost[0], &lost[1], &middlebox.address], bytes);
+        let Event::Accepted { hello, .. } = server.next().await else { panic!() };
+        assert_eq!(hello, if arrives { pattern(bytes) } else { SHORT.into() });
+    }
+}
+
+#[tokio::test]
 async fn a_forged_piece_only_spoils_the_long_hello() {
     let (phone, mut server) = (Node::client(), Node::relay(&free_address(), PHONES).await);
     let (socket, mut bytes) = (UdpSocket::bind(free_address()).await.unwrap(), [0; 1200]);
@@ -77,7 +90,7 @@ async fn a_forged_piece_only_spoils_the_long_hello() {
 #[tokio::test]
 async fn a_dial_that_goes_unanswered_repeats_only_its_short_hello() {
     const HELLOS: usize = 4;
-    for bytes in [QUICK_BYTES, 3001, MAX_LONG_HELLO_BYTES] {
+    for bytes in [QUICK_BYTES, 1400, 1700, 3001, MAX_LONG_HELLO_BYTES] {
         let (phone, addresses) = (Node::client(), [(); 3].map(|()| free_address()));
         let sockets = join_all(addresses.iter().map(UdpSocket::bind)).await;
         // A refusal would end the dial.
