@@ -101,9 +101,9 @@ impl Channel {
         backed.examine(step)
     }
 
-    /// On a guest at rest: its hash for a blank draft behind the next proposal.
+    /// On a guest: its hash for a blank draft behind the next proposal.
     pub fn hash_behind_proposal(&self) -> RevocationHash {
-        self.keys.revocation_secret(self.state().number + 2).hash()
+        self.keys.revocation_secret(self.newest_state().number + 2).hash()
     }
 
     /// On the guest: whether `step` is a blank draft behind an update that lacks only the host's

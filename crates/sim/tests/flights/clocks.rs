@@ -1,8 +1,8 @@
 //! A phone whose clock is set back or forward.
 
-use tallyfern_sim::{Action, Party};
+use tallyfern_sim::{Action, Party, World};
 use tallyfern_wire::codec;
-use tallyfern_wire::phone::Hello;
+use tallyfern_wire::phone::{Hello, ToRelay};
 
 use crate::scene::*;
 
@@ -12,6 +12,12 @@ const LIFE: u32 = 43_200;
 
 #[test]
 fn it_is_paid_as_quickly_and_its_payments_live_as_long() {
+    wake_after_each_shift(false);
+    wake_after_each_shift(true);
+}
+
+/// An offer that the clock has kept out of the hello goes first, like any other that missed it.
+fn wake_after_each_shift(has_outbox: bool) {
     let mut world = new_world(shape());
     let rtt_ms = world.env.shape.phone_rtt_ms;
     let shifts = [-HOUR_MS, HOUR_MS, HOUR_MS, 60_000, YEAR_MS, -2 * YEAR_MS, -60_000];
@@ -22,12 +28,17 @@ fn it_is_paid_as_quickly_and_its_payments_live_as_long() {
         world.vanish(PAYEE);
         world.shift_clock(PAYEE, by_ms);
         hold(&mut world, PAYER, PAYEE, DAY);
-        let down = Heard::between(&mut world, DOWN);
-        world.pay(PAYEE, PAYER, AMOUNT, DAY).unwrap();
+        let (up, down) = (Heard::between(&mut world, UP), Heard::between(&mut world, DOWN));
+        let pay = |world: &mut World| world.pay(PAYEE, PAYER, AMOUNT, DAY).unwrap();
+        has_outbox.then(|| pay(&mut world));
         world.wake(PAYEE);
         wait(&mut world, |world| shown!(world, PAYEE, Received) > round);
         let welcomes = down.times(is_welcome);
-        assert_eq!((welcomes.len(), (world.now_ms() - welcomes[0]) / rtt_ms), (1, 2), "{by_ms}");
+        let is_offered_late = up.count(|it| matches!(it, ToRelay::Offer(_))) > 0;
+        let expected = (1, 2 + u64::from(is_offered_late));
+        assert_eq!((welcomes.len(), (world.now_ms() - welcomes[0]) / rtt_ms), expected, "{by_ms}");
+        assert_eq!(shown!(world, PAYEE, Saved), round + usize::from(has_outbox));
+        (!has_outbox).then(|| pay(&mut world));
         world.run_until_quiet();
         assert_eq!(shown!(world, PAYEE, Saved), round + 1);
         let life = last_expiry(&world, PAYEE) - world.height();

@@ -8,7 +8,7 @@ use tallyfern_wallet::Event;
 use tallyfern_wire::codec;
 use tallyfern_wire::limits::MAX_BATCH;
 use tallyfern_wire::phone::{
-    Hello, MAX_EARLY_OFFERS, MAX_LONG_HELLO_BYTES, MAX_QUICK_HELLO_BYTES, ToRelay,
+    Hello, MAX_EARLY_OFFERS, MAX_LONG_HELLO_BYTES, MAX_QUICK_HELLO_BYTES, ToPhone, ToRelay,
 };
 
 use crate::hellos::record_hellos;
@@ -117,11 +117,71 @@ fn lose_long_hellos(world: &mut World) {
 }
 
 #[test]
-fn an_outbox_whose_long_hello_is_lost_is_offered_again_and_delays_no_letter() {
-    for queued in [1, 8] {
-        let mut world = before_a_wake(RTT_MS, queued, 2);
+fn an_outbox_whose_long_hello_is_lost_goes_ahead_of_the_letters_one_round_trip_late() {
+    // The longer greeting has several frames, which is no sign of a narrow link.
+    for (queued, letters) in [(1, 2), (8, 2), (12, 12)] {
+        let mut world = before_a_wake(RTT_MS, queued, letters);
         lose_long_hellos(&mut world);
-        assert_eq!(round_trips(&mut world), [vec![4; queued], vec![PAID_IN; 2]]);
+        assert_eq!(round_trips(&mut world), [vec![3; queued], vec![PAID_IN + 1; letters]]);
+        finish_with_no_close(&mut world);
+    }
+}
+
+#[test]
+fn on_a_slow_link_offers_that_have_missed_the_hello_delay_no_letter() {
+    let mut world = before_a_wake(2000, 1, 2);
+    lose_long_hellos(&mut world);
+    let (up, down) = (Heard::between(&mut world, UP), Heard::between(&mut world, DOWN));
+    visit(&mut world, HERO);
+    assert!(up.times(is_reveal)[0] < down.times(is_welcome)[0] + 2 * 2000);
+    finish_with_no_close(&mut world);
+}
+
+#[test]
+fn a_short_lived_payment_beside_letters_is_saved_in_three_round_trips() {
+    for queued in [0, 2] {
+        let mut world = before_a_wake(RTT_MS, queued, 2);
+        world.run_for(20_000);
+        world.pay(HERO, OTHER, 100, SHORT).unwrap();
+        let saved = [vec![2; queued], vec![3]].concat();
+        assert_eq!(round_trips(&mut world), [saved, vec![PAID_IN + 1; 2]]);
+        finish_with_no_close(&mut world);
+    }
+}
+
+/// An urgent letter has no blank draft, so its claim waits for the channel.
+#[test]
+fn a_long_outbox_goes_ahead_of_an_urgent_letter_only_once() {
+    let mut world = before_a_wake(RTT_MS, 0, 0);
+    hold(&mut world, OTHER, HERO, LONG);
+    (0..1000).for_each(|_| _ = world.pay(HERO, OTHER, 100, DAY).unwrap());
+    lose_long_hellos(&mut world);
+    let [saved, received] = round_trips(&mut world);
+    assert_eq!((saved[0], received), (3, vec![PAID_IN + 2]));
+}
+
+#[test]
+fn towers_that_are_a_little_late_cost_a_wake_no_round_trip() {
+    let mut world = before_a_wake(RTT_MS, 2, 2);
+    (0..3).for_each(|tower| world.delay(PAYEES_RELAY, Party::Tower(tower), 300));
+    let down = Heard::between(&mut world, DOWN);
+    visit(&mut world, HERO);
+    assert_eq!(down.count(|it| matches!(it, ToPhone::LookAgain(_))), 0);
+    assert!(down.times(has_blank_locks)[0] <= down.times(is_welcome)[0]);
+}
+
+#[test]
+fn a_cut_at_any_moment_of_offers_that_go_first_loses_nothing() {
+    for cut_ms in (RTT_MS..6 * RTT_MS).step_by(RTT_MS as usize / 2) {
+        let mut world = before_a_wake(RTT_MS, 1, 2);
+        world.run_for(20_000);
+        world.pay(HERO, OTHER, 100, SHORT).unwrap();
+        world.wake(HERO);
+        world.run_for(cut_ms + RTT_MS / 4);
+        world.vanish(HERO);
+        world.run_for(1000);
+        visit(&mut world, HERO);
+        assert_eq!((shown!(world, HERO, Saved), shown!(world, HERO, Received)), (2, 2), "{cut_ms}");
         finish_with_no_close(&mut world);
     }
 }

@@ -113,6 +113,12 @@ impl Agenda {
         self.hash_ahead.map(|(_, hash)| hash)
     }
 
+    /// The state that the phone has guessed, if it has also sent its hash for the one after that.
+    pub fn guess_with_hash_behind(&self) -> Option<StateNumber> {
+        let (guessed, (behind, _)) = (self.presigned.as_ref()?.state, self.hash_ahead?);
+        (guessed.checked_add(1) == Some(behind)).then_some(guessed)
+    }
+
     pub fn cancel_claims(&mut self, state: StateNumber) {
         self.cancelled = Some(state);
     }

@@ -154,6 +154,11 @@ impl Letters {
         self.blanks.backed_in_a_row = 0;
     }
 
+    /// The phone has refused one only to let its offers go first.
+    pub fn resume_blanks(&mut self) {
+        self.blanks.pause = Pause::default();
+    }
+
     /// It has caused a miss. For a while its letters go into a draft only once they are locked.
     pub fn on_late_lock(&mut self, origin: RelayId, now_ms: u64) {
         let pause = self.blanks.shunned.entry(origin).or_default();

@@ -18,7 +18,16 @@ impl PresignUpdateHandler<'_> {
         let presigned = self
             .payments()
             .presigned_with(session.offers.standing(), session.presigning.cue() == Cue::Greeting);
+        let goes_first = !session.offers.standing().is_empty() && self.link.may_offers_go_first();
         self.link.talk().presigning.clear();
-        presigned.into_iter().for_each(|it| self.link.say(&ToRelay::Presigned(Box::new(it))));
+        let Some(presigned) = presigned else { return };
+        // With this hash the relay proposes the holds at once, and drafts the claim behind them.
+        if let Some(channel) =
+            self.channels.channel().filter(|it| goes_first && it.newest_state().claims.is_empty())
+        {
+            self.link.say(&ToRelay::HashAhead(presigned.state + 1, channel.hash_behind_proposal()));
+            self.link.talk().presigning.go_first();
+        }
+        self.link.say(&ToRelay::Presigned(Box::new(presigned)));
     }
 }

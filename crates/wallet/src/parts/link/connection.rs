@@ -127,8 +127,12 @@ impl Connection {
     }
 
     /// A narrow link is slow to answer a dial too.
+    pub fn is_quick(&self) -> bool {
+        !self.is_slow() && self.dial_took_ms < NARROW_DIAL_MS
+    }
+
     pub fn may_be_narrow(&self) -> bool {
-        self.width.is_in_mid_flight() || self.is_slow() || self.dial_took_ms >= NARROW_DIAL_MS
+        self.width.is_in_mid_flight() || !self.is_quick()
     }
 
     fn transfer_ms(&self, bytes: u64) -> u64 {

@@ -18,6 +18,8 @@ pub(crate) enum Cue {
 pub(crate) struct Presigning {
     cue: Cue,
     relays_hash: Option<(StateNumber, RevocationHash)>,
+    /// A guess has asked to go ahead of the letters' claim.
+    has_gone_first: bool,
 }
 
 impl Presigning {
@@ -36,6 +38,14 @@ impl Presigning {
 
     pub fn relays_hash(&self, state: StateNumber) -> Option<RevocationHash> {
         self.relays_hash.filter(|it| it.0 == state).map(|it| it.1)
+    }
+
+    pub fn go_first(&mut self) {
+        self.has_gone_first = true;
+    }
+
+    pub fn has_gone_first(&self) -> bool {
+        self.has_gone_first
     }
 
     pub fn clear(&mut self) {

@@ -342,6 +342,15 @@ impl RelayLink {
         session.offers.most(dial_took_ms, self.is_collecting(home))
     }
 
+    /// Whether offers may go ahead of the letters' claim. That delays it by a round trip, which the
+    /// letters can spare once, and not on a slow link.
+    pub fn may_offers_go_first(&self) -> bool {
+        self.connection().is_some_and(|it| {
+            let Session { inbox, presigning, .. } = it.session();
+            it.is_quick() && !inbox.is_empty() && !presigning.has_gone_first()
+        })
+    }
+
     pub fn is_collecting(&self, home: &Home) -> bool {
         !home.channel.newest_state().claims.is_empty()
             || self.session().is_some_and(|it| !it.inbox.is_empty())

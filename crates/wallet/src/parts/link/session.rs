@@ -133,6 +133,10 @@ impl Session {
         offers.iter().for_each(|offer| self.frames.push_in_batch(offer));
     }
 
+    pub fn is_answering_greeting(&self) -> bool {
+        self.owes_ready
+    }
+
     /// `Ready` goes last, so that the relay's first update takes in all that the phone wants.
     pub fn take_frames(&mut self) -> Vec<Vec<u8>> {
         if std::mem::take(&mut self.owes_ready) {

@@ -37,8 +37,12 @@ impl UpdateChannelHandler<'_> {
         if self.channels.channel().is_some_and(|it| it.is_blank_draft(&draft.step)) {
             self.claim_letters().release_letters();
         }
-        let (answer, until_ms) =
-            (self.judge_draft(&draft), draft.came_ms + self.speed().patience_ms(2));
+        let until_ms = draft.came_ms + self.speed().patience_ms(2);
+        let answer = if self.holds_offers_up(&draft.step) {
+            Answer::Refuse
+        } else {
+            self.judge_draft(&draft)
+        };
         match answer {
             Answer::Ignore => {}
             Answer::AfterReveal => self.link.talk().drafts.keep(draft),
@@ -61,6 +65,15 @@ impl UpdateChannelHandler<'_> {
                 }
             }
         }
+    }
+
+    /// Behind a greeting's blank draft, offers would be saved in the fourth round trip. If the phone
+    /// refuses it, they are saved in the third, and the relay drafts it again behind them.
+    fn holds_offers_up(&mut self, step: &Step) -> bool {
+        let ends_nothing = step.changes.as_ref().is_some_and(|it| it.claim_end.is_none());
+        (self.link.talk().is_answering_greeting() && ends_nothing)
+            && self.channels.channel().is_some_and(|it| it.is_blank_draft(step))
+            && self.offer_payment().will_offer_first()
     }
 
     fn sign_ahead(&mut self, step: Step, relays_hash: RevocationHash) -> Result<(), Violation> {

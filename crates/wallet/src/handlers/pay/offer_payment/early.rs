@@ -9,6 +9,7 @@ use tallyfern_wire::phone::{
 use tallyfern_wire::{Height, PaymentHash, codec};
 
 use crate::borrows::OfferPaymentHandler;
+use crate::parts::link::session::Session;
 use crate::parts::payer::early::LastHeight;
 use crate::parts::payer::lookups::Lookups;
 use crate::parts::payer::offers::QUICK_OFFERS;
@@ -74,12 +75,21 @@ impl OfferPaymentHandler<'_> {
         let (count, now_ms) = (self.link.talk().offers.standing().len(), self.context.now_ms());
         self.link.talk().offers.forget_all();
         let bytes = (count * MAX_LONG_HELLO_BYTES / MAX_EARLY_OFFERS) as u64;
-        if let Some(connection) = self.link.connection_mut().filter(|it| it.may_be_narrow()) {
+        if let Some(connection) = self.link.connection_mut().filter(|it| !it.is_quick()) {
             let until_ms = connection.share(bytes, now_ms);
             if count > MAX_EARLY_OFFERS / 2 {
                 connection.session_mut().offers.give_way_until(until_ms);
             }
         }
+    }
+
+    /// Whether offers that have missed the hello are about to ask for the next update.
+    pub fn will_offer_first(&self) -> bool {
+        let is_due = |(session, home): (&Session, _)| {
+            !self.payments().offerable(home, session.offers.standing()).is_empty()
+        };
+        self.link.may_offers_go_first()
+            && self.link.session().zip(self.channels.usable_home()).is_some_and(is_due)
     }
 
     pub(super) fn gives_way_to_letters(&mut self) -> bool {
