@@ -3,13 +3,18 @@
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::VerifyKey;
 use tallyfern_wire::purse::{Assignment, DoubleSpend, SpendId};
-use tallyfern_wire::{Amount, Height};
+use tallyfern_wire::{Amount, Height, upgrade};
 
 use crate::parts::stored::Stored;
+use crate::records::home::{Home, Line};
 use crate::records::purse::LostNotes;
 
 /// The latest. Each is in an event too.
 const MAX_LOSSES: usize = 32;
+
+/// Until her relay has heard of her cap, she accepts so much against the room in her channel. The
+/// smallest trunk carries that.
+const MOST_IN_ROOM: Amount = 10_000;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct TillRecord {
@@ -17,6 +22,23 @@ pub(crate) struct TillRecord {
     pub cap: Amount,
     pub takings: Vec<Taking>,
     pub losses: Vec<LostNotes>,
+    #[serde(with = "upgrade::added_since_0_9")]
+    pub float: Option<Float>,
+}
+
+/// What a relay has set aside for the open notes that this wallet accepts.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Float {
+    /// It ends with this channel.
+    pub line: Line,
+    /// The cap that the relay has heard of.
+    pub cap: Amount,
+    /// As the relay last said.
+    pub granted: Amount,
+    /// For sales that are yet to be accepted.
+    pub left: Amount,
+    /// The latest expiry that it is good for.
+    pub until: Height,
 }
 
 pub(crate) type Till = Stored<TillRecord>;
@@ -36,6 +58,31 @@ pub(crate) struct Taking {
 impl Till {
     pub fn set_cap(&mut self, cap: Amount) {
         self.edit().cap = cap;
+    }
+
+    pub fn float_in(&self, home: Option<&Home>) -> Option<Float> {
+        self.float.filter(|it| home.is_some_and(|home| home.line == it.line))
+    }
+
+    /// How much more she may accept in open notes that expire by `expiry`, beside those that are `awaited`.
+    pub fn promised(&self, home: Option<&Home>, expiry: Height, awaited: Amount) -> Amount {
+        let float = self.float_in(home).filter(|it| expiry <= it.until);
+        // Nothing takes her room until she is online again, and her relay then hears of the cap.
+        let is_cap_unheard = float.is_none_or(|it| it.cap < self.cap);
+        let home = home.filter(|it| it.is_usable() && is_cap_unheard);
+        let room = home.map_or(0, |it| it.channel.room().min(MOST_IN_ROOM));
+        float.map_or(0, |it| it.left).max(room.saturating_sub(awaited))
+    }
+
+    pub fn set_float(&mut self, float: Option<Float>) {
+        if self.float != float {
+            self.edit().float = float;
+        }
+    }
+
+    /// For a sale that is accepted, or before the relay is told that it may lower the float.
+    pub fn lower_float_to(&mut self, most: Amount) {
+        self.set_float(self.float.map(|it| Float { left: it.left.min(most), ..it }));
     }
 
     pub fn take(&mut self, taking: Taking) {
