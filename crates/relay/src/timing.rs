@@ -153,8 +153,9 @@ pub(crate) const TOWER_REQUEST_MS: u64 = 3000;
 pub(crate) const BULLETIN_WAIT_MS: (u64, u64) = (2000, 10_000);
 /// The first and the longest pause between tries.
 pub(crate) const BULLETIN_RETRY_MS: (u64, u64) = (2000, 60_000);
-/// On a busy relay, what no payee waits for goes to a tower no sooner than this after the last frame.
-pub(crate) const TOWER_GAP_MS: u64 = 100;
+/// On a busy relay, what no payee waits for waits this long for a frame to the same tower or peer. It
+/// uses up part of the 600 ms that a phone allows for its towers' answers.
+pub(crate) const RIDE_MS: u64 = 250;
 /// A server that owes an answer for this long does not work. Even in a storm it takes far less.
 pub(crate) const SILENT_MS: u64 = 20_000;
 /// Witnesses are handed an edition at most this often.

@@ -65,6 +65,10 @@ impl Frames {
         }
     }
 
+    pub fn has_full_frame(&self) -> bool {
+        !self.full.is_empty()
+    }
+
     pub fn take(&mut self) -> impl Iterator<Item = Vec<u8>> + use<> {
         let (full, open) = (std::mem::take(&mut self.full), std::mem::take(&mut self.open));
         self.open_messages = 0;

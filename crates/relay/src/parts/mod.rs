@@ -17,6 +17,7 @@ pub(crate) mod loans;
 pub(crate) mod mail;
 pub(crate) mod members;
 pub(crate) mod notes;
+pub(crate) mod outgoing;
 pub(crate) mod pace;
 pub(crate) mod passes;
 pub(crate) mod payments;

@@ -10,7 +10,16 @@ use crate::traffic::Traffic;
 
 #[test]
 fn servers_send_no_more_frames_for_a_payment_than_their_best_so_far() {
-    let mut traffic = Traffic::warmed_up();
+    assert_frames_within(Traffic::warmed_up(), [4.25, 21.0, 18.6, 14.1]);
+}
+
+#[test]
+fn on_busy_relays_unhurried_messages_share_frames() {
+    assert_frames_within(Traffic::on_busy_relays(), [3.6, 13.1, 10.8, 14.5]);
+}
+
+#[track_caller]
+fn assert_frames_within(mut traffic: Traffic, limits: [f64; 4]) {
     let counts = Rc::new(RefCell::new([0; 4]));
     let counter = counts.clone();
     traffic.world.tap(move |frame, _| {
@@ -29,10 +38,10 @@ fn servers_send_no_more_frames_for_a_payment_than_their_best_so_far() {
     assert_within_limits(
         payments,
         &[
-            ("frames between relays", to_peers, 4.25),
-            ("frames to towers", to_towers, 21.0),
-            ("frames from towers", from_towers, 18.6),
-            ("frames between towers", to_mates, 14.1),
+            ("frames between relays", to_peers, limits[0]),
+            ("frames to towers", to_towers, limits[1]),
+            ("frames from towers", from_towers, limits[2]),
+            ("frames between towers", to_mates, limits[3]),
         ],
     );
 }

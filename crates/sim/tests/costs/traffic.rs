@@ -18,9 +18,19 @@ pub struct Traffic {
 impl Traffic {
     /// Every phone has paid once, so nothing that a channel does only once is left to count.
     pub fn warmed_up() -> Self {
-        let (phones, towers, group_towers) = (PHONES, 8, 4);
+        Self::beside_idle_phones(0)
+    }
+
+    /// Enough further phones stay online that the relays count as busy.
+    pub fn on_busy_relays() -> Self {
+        Self::beside_idle_phones(130)
+    }
+
+    fn beside_idle_phones(idle: usize) -> Self {
+        let (phones, towers, group_towers) = (PHONES + idle, 8, 4);
         let shape = Shape { phones, towers, group_towers, phone_rtt_ms: 300, ..Shape::default() };
         let mut traffic = Self { world: World::new(shape), random: ChaCha8Rng::seed_from_u64(0) };
+        (PHONES..phones).for_each(|phone| traffic.world.wake(phone));
         traffic.play_round();
         traffic
     }

@@ -24,7 +24,7 @@ fn a_lost_link_drops_messages_and_keeps_errands() {
     assert!(!peers.on_lost(PEER, ConnectionId(4)) && peers.outbox_mut(PEER).next().is_none());
     assert!(peers.on_lost(PEER, LINK));
     let mut effects = parts().effects;
-    peers.send_frames(&mut effects);
+    peers.send_frames((0, false), &mut effects);
     assert!(effects.end_turn(Default::default(), false).after_commit.is_empty());
     assert!(peers.outbox_mut(PEER).next() == Some((Errand::Refund, face(1).hash)));
     assert!(!peers.is_newer(PEER, LINK) && peers.is_newer(PEER, ConnectionId(6)));

@@ -7,7 +7,6 @@ mod grants;
 mod lags;
 mod memberships;
 mod needs;
-mod outgoing;
 mod samples;
 
 use std::collections::BTreeMap;
@@ -27,10 +26,10 @@ use self::grants::Grants;
 use self::lags::Lags;
 use self::memberships::Memberships;
 pub(crate) use self::needs::{Need, Prospect};
-pub(crate) use self::outgoing::Haste;
-use self::outgoing::Outgoing;
 use self::samples::{Sample, Samples};
 use crate::effects::{Effects, Timer};
+pub(crate) use crate::parts::outgoing::Haste;
+use crate::parts::outgoing::Outgoing;
 use crate::parts::silence::{Lateness, Silence};
 use crate::store::{LoadError, stored};
 use crate::timing::{SILENT_MS, TOWER_DOWN_MS, TOWER_REQUEST_MS};
@@ -243,7 +242,7 @@ impl Towers {
     /// For a message whose answer nothing here waits for. With no link it is dropped.
     pub fn tell(&mut self, tower: TowerId, message: &ToTower, haste: Haste) {
         if let TowerLink::Up { outgoing, .. } = self.link_mut(tower) {
-            outgoing.push(message, haste);
+            outgoing.frames_for(haste).push(message);
         }
     }
 
@@ -268,7 +267,7 @@ impl Towers {
         for (place, tower) in directory.group(group).enumerate() {
             awaited.push(self.is_linked(tower.id));
             if let TowerLink::Up { outgoing, silence, .. } = self.link_mut(tower.id) {
-                outgoing.push(&message(place), haste);
+                outgoing.frames_for(haste).push(&message(place));
                 silence.expect_answer(now_ms);
             }
         }
@@ -360,11 +359,12 @@ impl Towers {
     }
 
     /// These frames only pass on what phones have said, so they wait for no commit.
-    pub fn send_due(&mut self, now_ms: u64, effects: &mut Effects) {
+    pub fn send_due(&mut self, (now_ms, is_busy): (u64, bool), effects: &mut Effects) {
         for link in &mut self.links {
             if let TowerLink::Up { connection, outgoing, .. } = link
-                && let Some(frames) = outgoing.take_due(now_ms, effects)
+                && !outgoing.is_empty()
             {
+                let frames = outgoing.take_due((now_ms, is_busy), effects);
                 frames.for_each(|bytes| effects.send_at_once(*connection, bytes));
             }
         }

@@ -158,7 +158,7 @@ impl CarryToTowersHandler<'_> {
             self.sessions[&connection].tell(&ToPhone::Unreached(request));
             return Ok(());
         };
-        let haste = if reveal.is_some() { Haste::Now } else { self.haste_of_keeping() };
+        let haste = if reveal.is_some() { Haste::Now } else { Haste::Soon };
         self.time_upload(connection, RequestId { session: connection.0, number: request }, group);
         self.forward((connection, request), group, (reveal, haste), |request, ticket, place| {
             ToTower::Upload {
@@ -175,11 +175,6 @@ impl CarryToTowersHandler<'_> {
     fn time_upload(&mut self, connection: ConnectionId, request: RequestId, group: GroupId) {
         let to = (group, self.settings.directory.quorum(group));
         self.gauges.stopwatches_mut().on_upload((connection, request), to, self.context.now_ms);
-    }
-
-    /// For what towers only have to keep. A quiet relay has nothing that it could ride on.
-    fn haste_of_keeping(&self) -> Haste {
-        if self.sessions.are_many() { Haste::Soon } else { Haste::Now }
     }
 
     /// A channel has no records before it is funded.

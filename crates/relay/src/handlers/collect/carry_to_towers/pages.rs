@@ -11,7 +11,7 @@ use tallyfern_wire::{ConnectionId, GroupId, TowerId};
 use super::SHELVING_BYTES;
 use crate::borrows::CarryToTowersHandler;
 use crate::parts::channels::Party;
-use crate::parts::towers::{Cargo, PaidFrom};
+use crate::parts::towers::{Cargo, Haste, PaidFrom};
 
 /// Marks a page's request on the towers' links, where no session's number is so high.
 pub(super) const PAGE_SESSION: u64 = 1 << 63;
@@ -40,7 +40,7 @@ impl CarryToTowersHandler<'_> {
         self.time_upload(connection, request, group);
         let page = upload.page.id;
         let write = DiaryRequest::Write { request, ticket, is_earned, upload };
-        let (message, haste) = (ToTower::Diary(Box::new(write)), self.haste_of_keeping());
+        let (message, haste) = (ToTower::Diary(Box::new(write)), Haste::Soon);
         for tower in directory.group(group) {
             self.towers.tell(tower.id, &message, haste);
         }
