@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
+use crate::CloseCause;
 use crate::budget::Share;
 use crate::connection::Connection;
 use crate::framing::take_frame;
 use crate::pace::{FRAME_COST_BYTES, Pace};
-use crate::{CloseCause, Event};
 
 pub struct Delivery {
     share: Share,
@@ -26,19 +26,6 @@ impl Delivery {
         let bytes_per_s =
             if is_accepted { outbox.limits.max_read_bytes_per_s() } else { usize::MAX };
         Self { share, pace: Pace::new(bytes_per_s), had_frames: false }
-    }
-
-    /// Takes each whole frame out of `stream`.
-    pub async fn hand_over(
-        &mut self,
-        connection: &Connection,
-        stream: &mut BytesMut,
-    ) -> Result<(), CloseCause> {
-        while let Some(bytes) = self.next_frame(connection, stream)? {
-            connection.switchboard.report(Event::Frame { connection: connection.id, bytes }).await;
-            self.pace(0).await;
-        }
-        Ok(())
     }
 
     pub fn next_frame(
@@ -64,14 +51,6 @@ impl Delivery {
     /// Counts the connection's buffers against its listener's budget.
     pub fn hold(&mut self, bytes: usize) {
         self.share.set(bytes).cut_off();
-    }
-
-    pub async fn pace(&mut self, bytes: usize) {
-        let now = Instant::now();
-        self.spend(bytes, now);
-        if let Some(until) = self.rests_until(now) {
-            sleep_until(until).await;
-        }
     }
 
     pub fn spend(&mut self, bytes: usize, now: Instant) {

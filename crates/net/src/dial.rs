@@ -82,8 +82,14 @@ pub async fn with_tokens_left(
     tokio::select! {
         biased;
         () = carried => {}
-        _ = Box::pin(stand_by(switchboard, outbox, token, others)), if needs_tokens => {}
+        _ = apart(stand_by(switchboard, outbox, token, others)), if needs_tokens => {}
     }
+}
+
+/// `work` is polled only when it has been woken itself, and not for each packet of its task's link.
+fn apart<T>(work: impl Future<Output = T>) -> impl Future<Output = T> {
+    let mut one = FuturesUnordered::from_iter([work]);
+    async move { one.next().await.expect("there is one") }
 }
 
 /// A dial goes on if it has frames to flush, or if the peer must not see it end.
@@ -109,6 +115,9 @@ pub async fn keep_dialling(switchboard: Switchboard, link: LinkId, dial: Dial) {
             },
         };
         let Some(Answered { place, way, mut session }) = answered else { return };
+        if way.is_direct() && dial.limits.keep_alive.is_some() {
+            session.try_shortcut(&switchboard).await;
+        }
         let Some(connection) = switchboard.register_on_link(link, dial.limits, way) else { return };
         if std::mem::replace(&mut last_way, way) != way {
             tracing::warn!(addresses = ?dial.addresses, "this server is now reached {way}");
@@ -127,7 +136,7 @@ pub async fn keep_dialling(switchboard: Switchboard, link: LinkId, dial: Dial) {
         tokio::select! {
             biased;
             () = with_tokens_left(&connection.switchboard, &connection.outbox, Box::new(dial.clone()), place, carried) => {}
-            () = reroute => {}
+            () = apart(reroute) => {}
         }
         // Its successor holds the dial until it can answer.
         let is_taken_over =

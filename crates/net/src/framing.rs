@@ -14,6 +14,8 @@ const FRAME_HEADER_BYTES: usize = size_of::<u32>();
 /// which anybody on the path could change anyway.
 pub const PING: &[u8] = &[0];
 pub const PONG: &[u8] = &[1];
+/// Likewise too short. The next record is a [shortcut](crate::shortcut)'s piece.
+pub const PIECE: &[u8] = &[2];
 
 /// What the first record in either direction is.
 #[derive(Clone, Copy, PartialEq, Eq)]

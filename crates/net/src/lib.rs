@@ -25,6 +25,7 @@ mod pace;
 mod ports;
 mod reflex;
 mod seats;
+mod shortcut;
 mod socket;
 mod sources;
 mod standby;

@@ -357,7 +357,11 @@ async fn answer(
             handshake.write_message(&payload, out)
         })
         .map_err(|_| CloseCause::Corrupt)?;
-        Ok(Session::new(socket, handshake, BytesMut::new(), opening))
+        Ok::<_, CloseCause>(Session::new(socket, handshake, BytesMut::new(), opening))
     };
-    listener.compute(seal).await
+    let mut session = listener.compute(seal).await?;
+    if outbox.limits.keep_alive.is_some() {
+        session.allow_shortcut(switchboard, None);
+    }
+    Ok(session)
 }

@@ -47,7 +47,7 @@ pub struct Outbox {
     source: OnceLock<Source>,
     queue: Mutex<Queue>,
     writable: Notify,
-    /// Takes the place of `writable`, for a connection that has no task.
+    /// Takes the place of `writable`, once the handshake is over.
     bell: OnceLock<Waker>,
     ended: Notify,
     business: Notify,

@@ -17,6 +17,7 @@ use crate::datagram::{self, Experience, MAX_FIRST_HELLO_BYTES, Outlook, Port, Po
 use crate::detour::TRIAL_PLACES;
 use crate::listen::{self, Listener};
 use crate::outbox::{Ending, Outbox};
+use crate::shortcut::Sorter;
 use crate::socket::{Meter, Reader};
 use crate::{
     ConnectionId, Dial, Event, Ferry, Limits, LinkId, ListenError, Reflex, Traffic, Way, dial,
@@ -37,6 +38,7 @@ struct Shared {
     accepting: watch::Sender<bool>,
     holds_until: Mutex<Instant>,
     post: Post,
+    sorter: Sorter,
     own_keys: OnceLock<watch::Sender<crate::OwnKeys>>,
     ferry: OnceLock<Ferry>,
     tunnels: OnceLock<Ferry>,
@@ -78,6 +80,7 @@ impl Switchboard {
             accepting: watch::Sender::new(true),
             holds_until: Mutex::new(Instant::now()),
             post: Post::default(),
+            sorter: Sorter::default(),
             own_keys: OnceLock::new(),
             ferry: OnceLock::new(),
             tunnels: OnceLock::new(),
@@ -371,6 +374,11 @@ impl Switchboard {
         }
     }
 
+    /// Gives the event back if it cannot be queued now.
+    pub(crate) fn try_report(&self, event: Event) -> Result<(), Event> {
+        self.0.events.try_send(event).map_err(mpsc::error::TrySendError::into_inner)
+    }
+
     pub(crate) async fn report_all(&self, events: Vec<Event>) {
         let mut events = events.into_iter();
         while events.len() > 0 {
@@ -435,6 +443,10 @@ impl Switchboard {
 
     pub(crate) fn post(&self) -> &Post {
         &self.0.post
+    }
+
+    pub(crate) fn sorter(&self) -> &Sorter {
+        &self.0.sorter
     }
 
     pub(crate) fn meter(&self) -> &Arc<Meter> {

@@ -11,7 +11,7 @@ use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::time::Instant;
 
-use crate::datagram::MAX_DATAGRAM_BYTES;
+use crate::shortcut::MAX_DATAGRAM_BYTES;
 use crate::socket::Meter;
 
 /// Asked for, and lowered by the kernel to its own limit.

@@ -12,6 +12,7 @@ use super::exchange::Exchange;
 use super::routes::{Inbox, Source};
 use super::{Datagram, Id, Notice, Sealed};
 use crate::Switchboard;
+use crate::shortcut::Sorter;
 use crate::standby::News;
 use crate::udp::{DatagramSocket, Slots};
 
@@ -62,8 +63,9 @@ impl Post {
         };
         let socket = DatagramSocket::bind(any, switchboard.meter()).await?;
         let (read, exchange) = (socket.clone(), self.exchange.clone());
+        let sorter = switchboard.sorter().clone();
         switchboard.spawn(async move {
-            let Err(error) = read_all(&read, exchange).await;
+            let Err(error) = read_all(&read, exchange, sorter).await;
             tracing::debug!(%error, "a UDP socket has failed");
             read.give_up();
         });
@@ -71,9 +73,16 @@ impl Post {
     }
 }
 
-async fn read_all(socket: &DatagramSocket, exchange: Exchange) -> io::Result<Infallible> {
+async fn read_all(
+    socket: &DatagramSocket,
+    exchange: Exchange,
+    sorter: Sorter,
+) -> io::Result<Infallible> {
     let mut slots = Slots::default();
     let take = |bytes: &[u8], from, at| {
+        if sorter.takes(bytes, socket, from) {
+            return;
+        }
         let stray = exchange.deliver(bytes, Source::Address(from), at);
         // The answer to a dial that was called off.
         if let Some(Datagram::Sealed(Sealed { id, welcome: Some(_), .. })) =

@@ -54,9 +54,14 @@ impl Stopwatch {
     }
 
     pub fn stop(&self) {
+        self.stop_at(Duration::MAX);
+    }
+
+    /// For an answer that has waited at the far end, and so took less than the time since its ping.
+    pub fn stop_at(&self, round_trip: Duration) {
         let mut times = self.times();
-        if let Some(waited) = times.waited() {
-            (times.round_trips, times.is_awaited) = ([times.round_trips[1], waited], false);
+        if let Some(took) = times.waited().map(|it| it.min(round_trip)) {
+            (times.round_trips, times.is_awaited) = ([times.round_trips[1], took], false);
         }
     }
 

@@ -17,5 +17,6 @@ mod raw;
 mod replaced_keys;
 mod rig;
 mod seats;
+mod shortcuts;
 mod takeovers;
 mod unanswered;
