@@ -156,6 +156,8 @@ pub(crate) const BULLETIN_RETRY_MS: (u64, u64) = (2000, 60_000);
 /// On a busy relay, what no payee waits for waits this long for a frame to the same tower or peer. It
 /// uses up part of the 600 ms that a phone allows for its towers' answers.
 pub(crate) const RIDE_MS: u64 = 250;
+/// With this little of that time left, it takes any ride.
+pub(crate) const LAST_RIDE_MS: u64 = 75;
 /// A server that owes an answer for this long does not work. Even in a storm it takes far less.
 pub(crate) const SILENT_MS: u64 = 20_000;
 /// Witnesses are handed an edition at most this often.

@@ -3,7 +3,10 @@
 use tallyfern_wire::frame::Frames;
 
 use crate::effects::{Effects, Timer};
-use crate::timing::RIDE_MS;
+use crate::timing::{LAST_RIDE_MS, RIDE_MS};
+
+/// Links share the wake-ups for messages that have found no ride.
+const BEAT_MS: u64 = 25;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Haste {
@@ -12,10 +15,11 @@ pub(crate) enum Haste {
     Now,
 }
 
-/// Messages keep their order, whatever their haste.
+/// Messages keep their order, whatever their haste. Only a question can overtake.
 #[derive(Default)]
 pub(crate) struct Outgoing {
     frames: Frames,
+    questions: Frames,
     /// The greatest among those that wait.
     haste: Option<Haste>,
     due_ms: Option<u64>,
@@ -26,6 +30,15 @@ impl Outgoing {
     pub fn frames_for(&mut self, haste: Haste) -> &mut Frames {
         self.haste = self.haste.max(Some(haste));
         &mut self.frames
+    }
+
+    /// A tower answers a question at once, and all else after its next write. So what rides on a
+    /// question takes a second packet back, and had better wait for a claim while there is time.
+    pub fn frames_for_question(&mut self, now_ms: u64) -> &mut Frames {
+        match self.haste == Some(Haste::Soon) && self.due_ms > Some(now_ms + LAST_RIDE_MS) {
+            true => &mut self.questions,
+            false => self.frames_for(Haste::Now),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -40,9 +53,10 @@ impl Outgoing {
         effects: &mut Effects,
     ) -> impl Iterator<Item = Vec<u8>> + use<> {
         let may_wait = self.haste == Some(Haste::Soon) && is_busy && !self.frames.has_full_frame();
-        let waits =
-            may_wait && !effects.is_due(*self.due_ms.get_or_insert(now_ms + RIDE_MS), Timer::Rides);
-        if waits { Self::default() } else { std::mem::take(self) }.frames.take()
+        let due_ms = *self.due_ms.get_or_insert(now_ms + RIDE_MS - now_ms % BEAT_MS);
+        let (questions, waits) =
+            (self.questions.take(), may_wait && !effects.is_due(due_ms, Timer::Rides));
+        if waits { Self::default() } else { std::mem::take(self) }.frames.take().chain(questions)
     }
 }
 
@@ -73,6 +87,17 @@ mod tests {
             assert_eq!(sent_at(&mut outgoing, now_ms, true), (vec![], Some(RIDE_MS)));
         }
         assert_eq!(sent_at(&mut outgoing, RIDE_MS, true), (vec![vec![1, 1]], None));
+    }
+
+    #[test]
+    fn a_question_takes_along_only_what_has_waited_for_most_of_its_time() {
+        let mut outgoing = Outgoing::default();
+        outgoing.frames_for(Haste::Soon).push(&1_u8);
+        sent_at(&mut outgoing, 0, true);
+        for (now_ms, sent) in [(1, vec![2]), (RIDE_MS - LAST_RIDE_MS, vec![1, 2])] {
+            outgoing.frames_for_question(now_ms).push(&2_u8);
+            assert_eq!(sent_at(&mut outgoing, now_ms, true).0, [sent]);
+        }
     }
 
     #[test]

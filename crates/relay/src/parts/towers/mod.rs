@@ -267,7 +267,10 @@ impl Towers {
         for (place, tower) in directory.group(group).enumerate() {
             awaited.push(self.is_linked(tower.id));
             if let TowerLink::Up { outgoing, silence, .. } = self.link_mut(tower.id) {
-                outgoing.frames_for(haste).push(&message(place));
+                match message(place) {
+                    it @ ToTower::Ask { .. } => outgoing.frames_for_question(now_ms).push(&it),
+                    it => outgoing.frames_for(haste).push(&it),
+                }
                 silence.expect_answer(now_ms);
             }
         }
