@@ -1,8 +1,8 @@
 //! Small flights of a link between servers go by datagram.
 //!
-//! In a large mesh each link has a few messages a second. TCP then spends a system call at each end
-//! on every one, and mostly a bare acknowledgement too. Datagrams of all links share their calls, and
-//! their acknowledgements wait for a flight to ride on (journal 9380).
+//! In a large mesh each link has a few messages a second. Linux acknowledges a segment within 40 ms,
+//! so TCP spends a third of its packets on bare acknowledgements. Those of datagrams wait for a
+//! flight to ride on (journal 11101).
 //!
 //! TCP stays the backstop. It carries all that is large or overdue, so a shortcut that fails costs
 //! only time.
@@ -31,8 +31,8 @@ use crate::socket::Reader;
 use crate::udp::DatagramSocket;
 use crate::{CloseCause, Switchboard};
 
-/// A longer flight goes by TCP, which paces it.
-const MAX_FLIGHT_DATAGRAMS: usize = 4;
+/// As many as TCP sends after a pause (RFC 6928). A longer flight goes by TCP, which paces it.
+const MAX_FLIGHT_DATAGRAMS: usize = 10;
 /// While the owner has this much of a link's stream yet to take, its datagrams count as lost.
 const MAX_UNDELIVERED_BYTES: usize = 1 << 20;
 

@@ -13,6 +13,7 @@ use crate::timers::beat_before;
 /// No datagram goes further than this past what has been acknowledged.
 pub const WINDOW_BYTES: usize = 64 << 10;
 /// An answer waits up to this long for a flight to ride on. It adds to the time that a loss takes.
+/// Much longer, and one lost keep-alive would make its link seem silent.
 pub const ANSWER_DELAY: Duration = Duration::from_millis(200);
 /// Links share the wake-ups for answers that have found no flight.
 const ANSWER_BEAT: Duration = Duration::from_millis(40);

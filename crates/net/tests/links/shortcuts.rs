@@ -1,6 +1,7 @@
 //! Small flights between servers go by datagram, and TCP makes up for whatever those fail to do.
 
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -28,14 +29,16 @@ type Meddler = Box<dyn FnMut(Vec<u8>, bool) -> Vec<Vec<u8>> + Send>;
 struct Path {
     meddler: Arc<Mutex<Meddler>>,
     carries_tcp: watch::Sender<bool>,
+    tcp_reads: Arc<AtomicUsize>,
 }
 
 impl Path {
     /// With its address.
     async fn to(server: SocketAddr) -> (Self, String) {
         let (address, meddler): (_, Meddler) = (free_address(), Box::new(|it, _| vec![it]));
+        let (carries_tcp, reads) = (watch::Sender::new(true), Arc::<AtomicUsize>::default());
         let path =
-            Self { meddler: Arc::new(meddler.into()), carries_tcp: watch::Sender::new(true) };
+            Self { meddler: Arc::new(meddler.into()), carries_tcp, tcp_reads: reads.clone() };
         let (socket, meddler) = (UdpSocket::bind(&address).await.unwrap(), path.meddler.clone());
         let (listener, open) =
             (TcpListener::bind(&address).await.unwrap(), path.carries_tcp.clone());
@@ -61,8 +64,8 @@ impl Path {
         tokio::spawn(async move {
             let (from_dialler, to_dialler) = listener.accept().await.unwrap().0.into_split();
             let (from_server, to_server) = TcpStream::connect(server).await.unwrap().into_split();
-            tokio::spawn(carry(from_dialler, to_server, open.subscribe()));
-            carry(from_server, to_dialler, open.subscribe()).await;
+            tokio::spawn(carry(from_dialler, to_server, open.subscribe(), reads.clone()));
+            carry(from_server, to_dialler, open.subscribe(), reads).await;
         });
         (path, address)
     }
@@ -72,9 +75,15 @@ impl Path {
     }
 }
 
-async fn carry(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, mut open: watch::Receiver<bool>) {
+async fn carry(
+    mut from: OwnedReadHalf,
+    mut to: OwnedWriteHalf,
+    mut open: watch::Receiver<bool>,
+    reads: Arc<AtomicUsize>,
+) {
     let mut buffer = vec![0; 1 << 16];
     while let Ok(bytes @ 1..) = from.read(&mut buffer).await {
+        reads.fetch_add(1, Relaxed);
         open.wait_for(|&it| it).await.ok();
         to.write_all(&buffer[..bytes]).await.ok();
     }
@@ -119,6 +128,37 @@ async fn with_shortcut() -> (Pair, Path) {
     let (mut pair, path) = linked().await;
     await_shortcut(&mut pair, &path).await;
     (pair, path)
+}
+
+/// A stall costs a keep-alive or a bare acknowledgement, so the best try counts.
+#[tokio::test]
+async fn a_question_and_its_answer_take_one_packet_each() {
+    let (mut pair, path) = linked().await;
+    let datagrams = Arc::new(AtomicUsize::new(0));
+    let counter = datagrams.clone();
+    path.meddle(move |it, _| {
+        counter.fetch_add(1, Relaxed);
+        vec![it]
+    });
+    let best_try = async {
+        loop {
+            let before = (datagrams.load(Relaxed), path.tcp_reads.load(Relaxed));
+            let Pair { client, server, outbound, inbound } = &mut pair;
+            for _ in 0..5 {
+                client.board.send(*outbound, vec![1; 1000]);
+                server.frame(*inbound).await;
+                server.board.send(*inbound, vec![2; 100]);
+                client.frame(*outbound).await;
+                // Linux would acknowledge a segment by now.
+                sleep(Duration::from_millis(50)).await;
+            }
+            if (datagrams.load(Relaxed), path.tcp_reads.load(Relaxed)) == (before.0 + 10, before.1)
+            {
+                return;
+            }
+        }
+    };
+    eventually(best_try).await;
 }
 
 #[tokio::test]

@@ -14,8 +14,8 @@ fn servers_send_no_more_frames_for_a_payment_than_their_best_so_far() {
 }
 
 #[test]
-fn on_busy_relays_unhurried_messages_share_frames() {
-    assert_frames_within(Traffic::on_busy_relays(), [3.6, 13.1, 10.8, 14.5]);
+fn in_a_storm_unhurried_messages_share_frames() {
+    assert_frames_within(Traffic::in_a_storm(), [3.6, 13.1, 10.8, 14.5]);
 }
 
 #[track_caller]
