@@ -15,7 +15,7 @@ fn servers_send_no_more_frames_for_a_payment_than_their_best_so_far() {
 
 #[test]
 fn in_a_storm_unhurried_messages_share_frames() {
-    assert_frames_within(Traffic::in_a_storm(), [3.6, 13.1, 10.8, 14.5]);
+    assert_frames_within(Traffic::in_a_storm(), [3.7, 6.8, 6.55, 1.95]);
 }
 
 #[track_caller]
