@@ -149,6 +149,17 @@ fn a_short_lived_payment_beside_letters_is_saved_in_three_round_trips() {
     }
 }
 
+/// Such a letter has its lock as soon as it is released.
+#[test]
+fn offers_that_go_first_cost_a_letter_from_the_same_relay_only_one_round_trip() {
+    let mut world = new_world(Shape { phones: 4, phone_rtt_ms: RTT_MS, ..shape() });
+    hold(&mut world, HERO + 2, HERO, DAY);
+    world.pay(HERO, OTHER, 100, DAY).unwrap();
+    lose_long_hellos(&mut world);
+    assert_eq!(round_trips(&mut world), [[3], [PAID_IN + 1]]);
+    finish_with_no_close(&mut world);
+}
+
 /// An urgent letter has no blank draft, so its claim waits for the channel.
 #[test]
 fn a_long_outbox_goes_ahead_of_an_urgent_letter_only_once() {
