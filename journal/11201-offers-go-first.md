@@ -20,7 +20,8 @@ The blank draft follows as it does behind a hello's offers. Every step existed, 
 
 - Only a phone whose dial was quick asks, and only once in a session. Otherwise a long outbox would keep an urgent letter waiting.
 - If the relay cannot admit an offer now, as under its brake, the claim goes on without it.
-- A relay of 0.9.0 takes the refusal for an ordinary one, and the letters go the long way. An app of 0.9.0 waits as it did.
+- A letter from the payee's own relay is locked at once, and a relay sent no blank draft if all were. Behind a proposal it now does, or they would take a fifth round trip.
+- A relay of 0.9.0 takes the refusal for an ordinary one. With the relay's half switched off in the simulator, both waits were four round trips. An app of 0.9.0 waits as it did.
 - A phone took any greeting of several frames for a narrow link, and then held a missed outbox of over eight back. It now goes by its dial.
 
 ## What it gains
@@ -36,12 +37,15 @@ Five relays and eight towers in three sites played the storm at a sixtieth of it
 
 **Cost.** The letters of such a wake take a fourth round trip, less the time of their trunk locks, which it hides. Beside a letter near its cutoff they take a fifth.
 
+**What is left.** If the height comes after the greeting, the relay's blank draft crosses the offers on the way, and they ride behind it as before. That takes towers that are over 450 ms late.
+
 **Not tried:** a short-lived offer in the hello. Its guess would have to be right to the block, and the clock could then stretch a hold by more than the eighth that is promised.
 
 ## Tests
 
 New in `flights::outboxes`: `a_short_lived_payment_beside_letters_is_saved_in_three_round_trips`, `a_long_outbox_goes_ahead_of_an_urgent_letter_only_once`,
-`on_a_slow_link_offers_that_have_missed_the_hello_delay_no_letter` and `a_cut_at_any_moment_of_offers_that_go_first_loses_nothing`.
+`offers_that_go_first_cost_a_letter_from_the_same_relay_only_one_round_trip`, `on_a_slow_link_offers_that_have_missed_the_hello_delay_no_letter` and `a_cut_at_any_moment_of_offers_that_go_first_loses_nothing`.
+Each but the last was seen to fail with its own part of the change switched off. Of 1,100 fresh seeds with faults or cheats, one failed, and it fails without the change too: `--cheat relay --seed 7114043`.
 
 Two tests had pinned the old order, and now pin the new one:
 
