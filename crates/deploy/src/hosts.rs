@@ -91,7 +91,7 @@ impl Hosts {
             .min(LEAST_SITES)
             .max(shape.replicas.into());
         let places = if self.sites.is_empty() { "hosts" } else { "sites" };
-        let (mut dealt, mut loads) = (BTreeMap::new(), BTreeMap::<&str, usize>::new());
+        let mut loads = BTreeMap::<&str, usize>::new();
         let (mut relays, mut groups) = (Vec::new(), Vec::<Vec<String>>::new());
         // Leaders come first, as their heirs must make up for hosts that have one more.
         for _ in shape.relay_ids() {
@@ -121,12 +121,13 @@ impl Hosts {
                 *loads.entry(host).or_default() += 1;
                 hosts.push(host.clone());
             }
-            dealt.extend(family.iter().copied().zip(hosts.clone()));
             match is_relay {
                 true => relays[place] = hosts,
                 false => groups.push(hosts),
             }
         }
+        let hosts = relays.into_iter().chain(self.share_out(&groups)).flatten();
+        let mut dealt = BTreeMap::from_iter(families.into_iter().flatten().zip(hosts));
         // The first hosts that fail apart, so the operator chooses them by their order.
         let mut hosts = vec![self.chain.as_ref().unwrap_or(&self.names[0]).clone()];
         for _ in 1..shape.chain_replicas {

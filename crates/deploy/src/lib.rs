@@ -14,6 +14,7 @@ mod plan;
 pub mod process;
 mod roster;
 mod shape;
+mod shares;
 mod spread;
 
 pub use folder::{CHAIN_DIR, Folder};

@@ -46,7 +46,7 @@ impl Hosts {
     }
 
     /// Whether a group with towers on these hosts takes no claim without the site of `host`.
-    fn is_needed_by(&self, host: &str, towers: &[String]) -> bool {
+    pub(crate) fn is_needed_by(&self, host: &str, towers: &[String]) -> bool {
         self.count_beside(host, towers) > towers.len().saturating_sub(3).max(1)
     }
 
