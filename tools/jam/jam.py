@@ -22,11 +22,12 @@ import tempfile
 from contextlib import ExitStack
 from pathlib import Path
 
+from aftermath import print_bystanders, print_recovery
 from linux import Processes
-from payees import PROMISE_MS, waits_until
+from payees import PROMISE_MS, History
 from stage import SAMPLE_S, NoVerdictError, Rig
 from tables import ROW_S, Row, print_cores, print_hosts, print_kinds
-from workload import PACKETS, SLOW_S
+from workload import PACKETS, SLOW_AT_S, SLOW_S
 
 MAX_LAG_MS = 1500
 
@@ -36,10 +37,16 @@ def judge(rig: Rig) -> bool:
     options, each = rig.options, ROW_S // SAMPLE_S
     end_ms, starts = options.seconds * 1000, range(0, len(rig.samples) - each, each)
     rows = [Row(it * SAMPLE_S, rig.samples[it : it + each + 1]) for it in starts]
-    waits, lag_ms = waits_until(end_ms, rig.folder), rig.longest_lag_ms()
+    history, lag_ms = History(end_ms, rig.folder), rig.longest_lag_ms()
+    waits = history.payees_waits()
     print_hosts(rows, waits, end_ms, options.host_cores)
     print_kinds(rows)
     print_cores(rows)
+    if options.slow:
+        spell_ms = range(SLOW_AT_S * 1000, (SLOW_AT_S + options.slow_s) * 1000)
+        both = {"payees": waits, "payers": history.payers_waits()}
+        print_bystanders(both, rig.slow_relays(), spell_ms, end_ms)
+        print_recovery(waits + both["payers"], spell_ms.stop, end_ms)
     times = [it.s_by(end_ms) for it in waits]
     missed = sum(it * 1000 > PROMISE_MS for it in times)
     print(f"\n{missed} payments have waited over 30 s so far, and the longest {max(times):.1f} s")

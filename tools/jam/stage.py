@@ -225,6 +225,10 @@ class Rig:
         for number in self.options.slow:
             self.set_speed(self.hosts[number - 1], share)
 
+    def slow_relays(self) -> set[int]:
+        nodes = (node for it in self.options.slow for node in self.hosts[it - 1].nodes())
+        return {int(it[1]) for node in nodes if (it := re.match(r"relay-(\d+)", node))}
+
     def sample(self) -> None:
         phones = {"resent": resent_segments(), "cpu_s": sum(cpu_s(it.pid) for it in self.fleet)}
         self.samples.append({"hosts": [it.sample() for it in self.hosts], "phones": phones})

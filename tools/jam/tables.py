@@ -47,8 +47,8 @@ def print_hosts(rows: list[Row], waits: list[Wait], end_ms: int, host_cores: int
     print("second  paid  late  p50 s  p99 s | each host: 1,000 packets | % dropped | % CPU | leads")
     for row in rows:
         from_ms, until_ms = row.second * 1000, (row.second + ROW_S) * 1000
-        paid = sum(from_ms <= it.paid_ms < until_ms for it in waits) / ROW_S
-        late = sum(it.began_ms + LATE_MS < until_ms <= it.paid_ms for it in waits)
+        paid = sum(from_ms <= it.ended_ms < until_ms for it in waits) / ROW_S
+        late = sum(it.began_ms + LATE_MS < until_ms <= it.ended_ms for it in waits)
         times = sorted(it.s_by(end_ms) for it in waits if from_ms <= it.began_ms < until_ms) or [0]
         offered = [row.packets([it]) for it in row.hosts]
         shares = (row.packets([it], fate="dropped") / max(1, offered[it]) for it in row.hosts)
