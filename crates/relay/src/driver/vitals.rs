@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use super::cpu::{Cpu, CpuMeter};
+use super::late_reads::{LateReads, REMEMBERED_FOR};
 use super::pages::Pages;
 
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -23,11 +24,7 @@ const BLOCKS_OVERDUE: Duration = Duration::from_secs(5);
 /// A leader that has not said how it fares for this long has no time.
 const SILENT_FOR: Duration = Duration::from_secs(1);
 
-/// A read that takes this much longer than usual has queued, or TCP has had to repeat a packet.
-const LATE: Duration = Duration::from_millis(200);
-/// The network counts as congested for this long after such a read.
-const CONGESTED_FOR: Duration = Duration::from_secs(5);
-/// It does too after this long with no leader. Until then phones should keep asking all replicas.
+/// The network counts as congested after this long with no leader. Until then phones should keep asking all replicas.
 const FAILOVER: Duration = Duration::from_secs(3);
 /// If commits take this long meanwhile, the way through a follower is no better than any other.
 const STARVED_COMMIT: Duration = Duration::from_millis(300);
@@ -81,26 +78,24 @@ pub(super) async fn keep_reporting(
     chain: watch::Receiver<ChainTimes>,
     is_cut_off: watch::Sender<bool>,
 ) {
-    let mut congested_until = Instant::now();
+    let mut late_reads = LateReads::default();
     let (mut led_at, mut pages) = (Instant::now(), Pages::default());
     let mut jammed_until = Instant::now();
     loop {
         sleep(LOOK_EVERY).await;
-        if chain.borrow().delay() >= LATE {
-            congested_until = Instant::now() + CONGESTED_FOR;
-        }
         let now = Instant::now();
+        late_reads.look(chain.borrow().delay(), now);
         let is_stuck = led_at.elapsed() >= FAILOVER
             || leading.borrow().is_some_and(|it| it.commit >= STARVED_COMMIT);
-        if now < congested_until && is_stuck {
-            jammed_until = now + CONGESTED_FOR;
+        if late_reads.are_recent() && is_stuck {
+            jammed_until = now + REMEMBERED_FOR;
         }
         ferry.set_jammed(now < jammed_until);
         let is_silent = |it: &ChainTimes| it.usual.is_none() || it.latest() > READ_TIMEOUT;
         is_cut_off.send_replace(is_silent(&chain.borrow()));
         let standing = replica.standing();
         led_at = standing.leader.map_or(led_at, |_| Instant::now());
-        ferry.set_congested(Instant::now() < congested_until || led_at.elapsed() >= FAILOVER);
+        ferry.set_congested(late_reads.have_lasted() || led_at.elapsed() >= FAILOVER);
         let (Cpu { millicores, is_starved }, leading) = (cpu.read(), *leading.borrow());
         let lacks_blocks =
             leading.and_then(|it| Some(it.at - it.lacks_blocks_since?)) >= Some(BLOCKS_OVERDUE);
@@ -109,7 +104,7 @@ pub(super) async fn keep_reporting(
         let chain_ms = chain.borrow().ms().clamp(least_ms, most_ms);
         let has_time = leading.is_some_and(|it| it.has_time && it.at.elapsed() < SILENT_FOR);
         let is_outdated = *is_outdated.borrow();
-        let is_jammed = Instant::now() < congested_until;
+        let is_jammed = late_reads.are_recent();
         // So that no leader comes here for the sake of its cores.
         let millicores = if is_jammed && leading.is_none() { 0 } else { millicores };
         replica.report(Vitals {
@@ -119,6 +114,7 @@ pub(super) async fn keep_reporting(
             has_time,
             is_outdated,
             is_jammed,
+            hosts_ms: None,
         });
         ferry.set_leader(
             standing.leader.map(|index| Leader { index, has_time: standing.leader_has_time }),

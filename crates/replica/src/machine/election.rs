@@ -19,7 +19,7 @@ pub(super) const ELECTION_TICKS: usize = 12;
 const TURN_TICKS: usize = 2;
 pub(super) const MAX_WRITE_TICKS: u64 = 100;
 pub(super) const MAX_PATIENCE: u64 = 8;
-/// Once the chain has been late for this long, a crowd is waiting, and its return can silence a link
+/// Once the chain has been late for this long and a crowd is waiting, its return can silence a link
 /// for seconds. The election's clock then counts one tick in so many.
 const LASTING_JAM: (u64, u64) = (120, 8);
 
@@ -78,7 +78,7 @@ impl Machine {
     }
 
     pub(super) fn own_stretch(&self) -> u64 {
-        let least = if self.jammed_ticks() >= LASTING_JAM.0 { LASTING_JAM.1 } else { 1 };
+        let least = if self.crowded_jam_ticks() >= LASTING_JAM.0 { LASTING_JAM.1 } else { 1 };
         self.peers.iter().map(|it| it.distance.stretch(self.ticks)).fold(least, u64::max)
     }
 
@@ -136,6 +136,22 @@ impl Machine {
         {
             raft.become_follower(raft.term, raft::INVALID_ID);
         }
+    }
+
+    /// A later one in turn that has given the leader up sooner is still asking when this one stands. If
+    /// each granted the other's pre-vote, they would split the vote, which costs a whole timeout.
+    pub(super) fn goes_before(&self, peer: usize, message: &Message) -> bool {
+        let (raft, log) = (&self.node.raft, &self.node.raft.raft_log);
+        let is_about_to_stand = match raft.state {
+            StateRole::PreCandidate => self.watch.lost_leader(raft.term).is_some(),
+            StateRole::Follower => self.watch.follows(raft.term) && self.write_ticks() == 0,
+            StateRole::Candidate | StateRole::Leader => false,
+        };
+        message.msg_type == MessageType::MsgRequestPreVote
+            && is_about_to_stand
+            && self.index < peer
+            && message.term == raft.term + 1
+            && (message.log_term, message.index) == (log.last_term(), log.last_index())
     }
 
     /// The term for which it asks for votes.

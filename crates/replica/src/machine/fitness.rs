@@ -37,6 +37,10 @@ pub struct Vitals {
     /// Its machine's packets queue or get lost. The others are not told.
     #[serde(skip)]
     pub is_jammed: bool,
+    /// How long machines outside the group take to answer it. Two replicas are equally far from each
+    /// other, so only this can tell which of a pair has the full link.
+    #[serde(skip)]
+    pub hosts_ms: Option<u32>,
 }
 
 impl Vitals {

@@ -63,6 +63,13 @@ impl Machine {
     }
 
     pub(super) fn remoteness(&self) -> Remoteness {
+        if let Some(ms) = self.own_vitals().hosts_ms {
+            return if ms <= in_ms(NEAR_TICKS) {
+                Remoteness::Near
+            } else {
+                Remoteness::FarByMs(ms)
+            };
+        }
         let to_majority = |pick: fn(u64, u64) -> u64| {
             let mut trips = [u64::MAX; MAX_REPLICAS];
             for peer in self.voting_others().filter(|&peer| !self.is_uncounted(peer)) {

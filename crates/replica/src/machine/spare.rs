@@ -5,6 +5,9 @@
 //!
 //! Those that acknowledge sooner should get every round. So every 2 s all get them all for a short
 //! contest, in which each round is a race.
+//!
+//! The first in turn is never spared, even if it loses. With the shorter log it could not be elected,
+//! and placement counts on it.
 
 use raft::{ProgressState, StateRole};
 
@@ -54,7 +57,9 @@ impl Machine {
     }
 
     fn spared(&self) -> Option<usize> {
-        Some(self.followers()?.nth(self.spare.place)?.0)
+        let mut from_loser = self.followers()?.skip(self.spare.place);
+        let (loser, _) = from_loser.next()?;
+        from_loser.next().map(|_earlier_in_turn| loser)
     }
 
     pub(super) fn tick_spare(&mut self) {

@@ -39,6 +39,8 @@ pub struct Standing {
     pub inherited: Option<Move>,
     /// The replica that this one's log marks as away. The other two then need each other.
     pub away: Option<usize>,
+    /// See [`Machine::paired_term`]. A [`Replica`](crate::Replica) never lets it lag.
+    pub paired_term: Option<u64>,
     /// Its config names four replicas, and it does not know yet that the fourth counts.
     pub is_growing: bool,
     /// By the clocks of two other replicas that it has a link to: the days since 1970, in UTC.
@@ -58,8 +60,6 @@ impl Machine {
         };
         let leads = raft.state == StateRole::Leader;
         let leader = (raft.leader_id as usize).checked_sub(1);
-        let leaders_fitness =
-            if leads { Some(self.fitness) } else { leader.and_then(|it| self.fitness_of(it)) };
         Standing {
             term: raft.term,
             first_term: self.first_term,
@@ -74,7 +74,7 @@ impl Machine {
             ended_term: self.ended_term,
             in_step: if leads { 1 + self.others().filter(is_in_step).count() } else { 0 },
             leader,
-            leader_has_time: leaders_fitness.is_some_and(|it| it.vitals.has_time),
+            leader_has_time: self.leaders_fitness().is_some_and(|it| it.vitals.has_time),
             way_ms: in_ms(
                 self.peers.iter().map(|it| it.distance.least_round_trip()).fold(0, u64::max),
             ),
@@ -83,6 +83,7 @@ impl Machine {
             heir: raft.lead_transferee.map(|id| id as usize - 1),
             inherited: self.inherited().filter(|_| leads),
             mates_days: [0, 1].map(|mate| self.peers.iter().filter_map(|it| it.day).nth(mate)),
+            paired_term: self.paired_term(),
             away: self.node.store().marks().uncounted(),
         }
     }

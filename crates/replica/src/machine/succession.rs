@@ -10,6 +10,9 @@ use super::{Machine, raft_id};
 const OWNER_TICKS: u64 = 300;
 /// For how long a cause must hold. A link that has come back for all is seen by each within this.
 const PATIENCE_TICKS: u64 = 30;
+/// In a jam, one lucky answer of the chain makes an heir seem better for two seconds. While a replica
+/// is missing, one that has had a slow answer within this time must stay better for as long.
+const LUCK_TICKS: u64 = 120;
 /// A leader whose disk alone stalls leaves once that has cost its phones as much as a move would.
 const STALLED_TICKS: u64 = 24;
 /// A disk that takes less than this has no share in another's stall.
@@ -42,6 +45,8 @@ const FORGIVEN_AFTER_TICKS: u64 = 2 * 60 * 60 * 20;
 pub(super) struct Succession {
     vitals: Vitals,
     jammed_since_tick: Option<u64>,
+    /// The last that a leader said, which outlasts its silence.
+    leader_has_time: bool,
     /// `None` for an owner that has never given one, which is not watched.
     pulse_tick: Option<u64>,
     has_resigned_for_owner: bool,
@@ -118,8 +123,14 @@ impl Machine {
         self.succession.vitals = vitals;
     }
 
-    pub(super) fn jammed_ticks(&self) -> u64 {
-        self.succession.jammed_since_tick.map_or(0, |since| self.ticks - since)
+    pub(super) fn own_vitals(&self) -> Vitals {
+        self.succession.vitals
+    }
+
+    /// A late chain alone may be jitter, or this replica's own link.
+    pub(super) fn crowded_jam_ticks(&self) -> u64 {
+        let Succession { jammed_since_tick, leader_has_time, .. } = self.succession;
+        jammed_since_tick.filter(|_| !leader_has_time).map_or(0, |since| self.ticks - since)
     }
 
     /// Counted in ticks, so a stall of the whole process is none of the owner's.
@@ -147,13 +158,34 @@ impl Machine {
         self.succession.inherited = cause.map(|cause| Move { from, cause, term });
     }
 
+    pub(super) fn hear_fitness(&mut self, peer: usize, fitness: Fitness) {
+        self.peers[peer].fitness = Some((fitness, self.ticks));
+        if fitness.vitals.chain_ms >= SLOW_MS {
+            self.peers[peer].slow_chain_tick = Some(self.ticks);
+        }
+    }
+
     /// What `peer` has just said of itself.
     pub(super) fn fitness_of(&self, peer: usize) -> Option<Fitness> {
         let (fitness, heard_tick) = self.peers[peer].fitness?;
         (self.ticks - heard_tick <= ELECTION_TICKS as u64).then_some(fitness)
     }
 
+    pub(super) fn leaders_fitness(&self) -> Option<Fitness> {
+        let leader = (self.node.raft.leader_id as usize).checked_sub(1)?;
+        if leader == self.index { Some(self.fitness) } else { self.fitness_of(leader) }
+    }
+
+    /// A leader whose own link is full hears its partner by fits and starts, and that is when it must go.
+    fn heirs_fitness(&self, peer: usize) -> Option<Fitness> {
+        let last = self.peers[peer].fitness.map(|(fitness, _)| fitness);
+        self.fitness_of(peer).or(last.filter(|_| self.fitness.vitals.hosts_ms.is_some()))
+    }
+
     pub(super) fn tick_succession(&mut self) {
+        if let Some(leader) = self.leaders_fitness() {
+            self.succession.leader_has_time = leader.vitals.has_time;
+        }
         let (raft, succession) = (&self.node.raft, &self.succession);
         let under_way = succession.under_way.as_ref().filter(|it| it.term == raft.term);
         self.fitness = Fitness {
@@ -192,6 +224,8 @@ impl Machine {
         };
         let (order_patience, order_spread) =
             best.filter(is_steady).map_or((ORDER_TICKS, ORDER_SPREAD_TICKS), |_| HOMING_TICKS);
+        let slow_chain_tick = best.and_then(|(_, heir)| self.peers[heir].slow_chain_tick);
+        let may_be_lucky = slow_chain_tick.is_some_and(|tick| now - tick < LUCK_TICKS);
         let stalls_alone = self.lone_stall_ticks().is_some();
         let own_turn_ticks = (PATIENCE_TICKS + self.run % SPREAD_TICKS) * patience;
         let Succession { trouble_ticks, order_ticks, rest, rests, .. } = &mut self.succession;
@@ -207,8 +241,7 @@ impl Machine {
             {
                 *trouble_ticks >= JAM_TICKS + self.run % JAM_TICKS
             }
-            // One lucky answer makes an heir seem better for two seconds.
-            Cause::NoChain if !is_whole => *trouble_ticks >= 4 * PATIENCE_TICKS,
+            Cause::NoChain if !is_whole && may_be_lucky => *trouble_ticks >= LUCK_TICKS,
             Cause::BusyMachine => *trouble_ticks * u64::from(haste) >= own_turn_ticks,
             Cause::SlowChain if !is_whole => *trouble_ticks >= own_turn_ticks,
             Cause::OldDirectory | Cause::Damage => true,
@@ -244,7 +277,7 @@ impl Machine {
         let weigh = |peer: usize| {
             let progress = raft.prs().get(raft_id(peer))?;
             let takes_part = progress.state == ProgressState::Replicate && !self.is_uncounted(peer);
-            let heir = self.fitness_of(peer).filter(|_| takes_part)?;
+            let heir = self.heirs_fitness(peer).filter(|_| takes_part)?;
             let disk_ms = |it| self.fitness_of(it).map_or(u32::MAX, |it| it.disk_ms);
             let rest = Rest::of(self.voting_others().filter(|&it| it != peer).map(disk_ms));
             let cause = own.yields_to(&heir, peer < self.index, rest)?;

@@ -79,6 +79,11 @@ impl Watch {
         }
     }
 
+    /// It has yet to give the leader of `term` up.
+    pub fn follows(&self, term: u64) -> bool {
+        self.leaderless_ticks.is_none() && self.leader.is_some_and(|(_, its_term)| its_term == term)
+    }
+
     /// The leader of `term` if it has just been given up, and how many ticks ago.
     pub fn lost_leader(&self, term: u64) -> Option<(usize, usize)> {
         let (leader, _) = self.leader.filter(|(_, its_term)| *its_term == term)?;

@@ -117,6 +117,7 @@ const SOUND: Vitals = Vitals {
     has_time: false,
     is_outdated: false,
     is_jammed: false,
+    hosts_ms: None,
 };
 const NO_CHAIN: Vitals = Vitals { chain_ms: Vitals::NO_ANSWER_MS, ..SOUND };
 const CALM: Vitals = Vitals { has_time: true, ..SOUND };
@@ -203,7 +204,7 @@ fn a_replica_that_is_elected_again_in_a_lasting_cut_hands_over_again() {
     let heir = cluster.leader().unwrap();
     cluster.crash(heir);
     assert!(cluster.reaches(2000, |it| it.leader() == Some(first)));
-    cluster.run_for(7500);
+    cluster.run_for(3000);
     assert_eq!((cluster.leader(), cluster.newest_term()), (Some(3 - first - heir), term + 3));
 }
 
@@ -263,7 +264,49 @@ fn in_a_lasting_jam_two_seconds_of_silence_cost_no_lead() {
         cluster.run_for(2000);
         let has_lead = cluster.believes_it_leads(leader) && cluster.newest_term() == term;
         assert_eq!(has_lead, keeps_lead);
-        assert!(cluster.reaches(8000, |it| it.newest_term() > term));
+        assert!(cluster.reaches(5000, |it| it.newest_term() > term));
+    }
+}
+
+#[test]
+fn a_late_chain_slows_no_election_while_the_leader_lets_every_caller_in() {
+    let (mut cluster, leader, term) = lightly_loaded(0);
+    let jammed = Vitals { is_jammed: true, ..SOUND };
+    report(&mut cluster, leader, [Vitals { has_time: true, ..jammed }, jammed, jammed]);
+    cluster.run_for(12_000);
+    cluster.isolate(leader);
+    assert!(cluster.reaches(800, |it| it.newest_term() > term));
+}
+
+#[test]
+fn while_a_replica_is_missing_one_lucky_answer_of_the_chain_moves_no_lead() {
+    let (mut cluster, leader, term) = lightly_loaded(0);
+    cluster.crash((leader + 2) % 3);
+    for vitals in [NO_CHAIN, SOUND].repeat(4) {
+        machine(&mut cluster, leader).report(NO_CHAIN);
+        machine(&mut cluster, (leader + 1) % 3).report(vitals);
+        cluster.run_for(2500);
+    }
+    assert_eq!(cluster.newest_term(), term);
+}
+
+#[test]
+fn a_pair_is_led_by_the_one_that_other_machines_answer_sooner() {
+    let with = |ms| Vitals { hosts_ms: Some(ms), ..SOUND };
+    for (own_ms, partners_ms, moves) in [(450, 20, true), (20, 450, false), (900, 450, false)] {
+        let (mut cluster, leader, term) = lightly_loaded(0);
+        cluster.isolate((leader + 2) % 3);
+        cluster.run_for(12_000);
+        let partner = (leader + 1) % 3;
+        report(&mut cluster, leader, [with(own_ms), with(partners_ms), SOUND]);
+        // The full link carries something for a fifth of the time.
+        for (is_cut, ms) in [(false, 400), (true, 1600)].repeat(2) {
+            cluster.cut[partner][leader] = is_cut;
+            cluster.run_for(ms);
+        }
+        cluster.cut[partner][leader] = false;
+        let has_moved = cluster.reaches(1000, |it| it.newest_term() > term);
+        assert_eq!(has_moved, moves, "{own_ms} and {partners_ms} ms");
     }
 }
 
