@@ -2,6 +2,7 @@
 //! callers on to it.
 
 mod admin;
+mod bearings;
 mod checks;
 mod config;
 mod directory;

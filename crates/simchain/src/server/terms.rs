@@ -16,7 +16,7 @@ use super::admin::Clerk;
 use super::log::{Deposed, Log};
 use super::node::Node;
 use super::passing::{Carried, WaysToLeader, start_ferry};
-use super::{Config, disk};
+use super::{Config, bearings, disk};
 
 /// How often a follower looks who leads.
 const LOOK_EVERY: Duration = Duration::from_millis(25);
@@ -66,8 +66,11 @@ impl Terms {
     /// Until storage fails, or `stop` ends. The data folder is free when it returns.
     pub async fn run(mut self, mut duty: Duty, mut stop: oneshot::Receiver<()>) -> Result<()> {
         loop {
+            let bearings =
+                bearings::keep_reporting(duty.0.liaison(), self.config.directory.clone());
             let served = tokio::select! {
                 _ = &mut stop => None,
+                never = bearings => match never {},
                 served = self.serve(&mut duty) => Some(served),
             };
             self.post.send_replace(Post::Vacant);
@@ -153,7 +156,8 @@ impl Terms {
     ) -> Result<Infallible> {
         let (config, observer) = (self.config.clone(), replica.observer());
         let lead = Lead { term, replica: config.replica().index as u8 };
-        let (log, proposer) = Log::new(lead, config.replicas.is_some());
+        let (log, proposer) = Log::new(lead, config.replicas.is_some(), replica.liaison());
+        let own_log = log.clone();
         let (failed, failures) = mpsc::channel(1);
         self.unfinished.retain(|failures| !failures.is_closed());
         self.unfinished.insert(0, failures);
@@ -169,6 +173,7 @@ impl Terms {
         };
         tokio::select! {
             () = proposer.run(replica, events) => Err(Deposed.into()),
+            Err(deposed) = own_log.keep_vouched() => Err(deposed.into()),
             failure = work => failure,
         }
     }

@@ -7,6 +7,7 @@ mod cycling;
 mod junk;
 mod mempool;
 mod padding;
+mod pairs;
 mod pins;
 mod power;
 mod replicas;

@@ -21,17 +21,17 @@ use crate::server::{Chain, PATIENCE, config, next};
 use crate::txs::*;
 
 /// Stands for a client among the replicas' indexes.
-const CLIENT: usize = 3;
+pub const CLIENT: usize = 3;
 
 /// The links between these pairs carry nothing, and stay open.
 type Cuts = Vec<[usize; 2]>;
 
-struct Three {
+pub struct Three {
     servers: [Option<Server>; 3],
-    configs: Vec<Config>,
-    client: ChainClient,
+    pub configs: Vec<Config>,
+    pub client: ChainClient,
     control: ChainControl,
-    cuts: watch::Sender<Cuts>,
+    pub cuts: watch::Sender<Cuts>,
     _held: (Reservations, TempDir),
 }
 
@@ -57,7 +57,7 @@ async fn proxy(target: String, [a, b]: [usize; 2], cuts: &watch::Sender<Cuts>) -
     address.to_string()
 }
 
-async fn eventually<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
+pub async fn eventually<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
     let attempts = async {
         loop {
             match attempt().await {
@@ -104,35 +104,35 @@ impl Three {
         Self { servers: Default::default(), configs, client, control, cuts, _held: (ports, folder) }
     }
 
-    async fn running() -> Self {
+    pub async fn running() -> Self {
         let mut three = Self::plan().await;
         three.start(0..3).await;
         three.wait_until_all_have(three.mine_to(1).await).await;
         three
     }
 
-    async fn start(&mut self, indexes: impl IntoIterator<Item = usize>) {
+    pub async fn start(&mut self, indexes: impl IntoIterator<Item = usize>) {
         for index in indexes {
             self.servers[index] = Some(Server::start(self.configs[index].clone()).await.unwrap());
         }
     }
 
-    async fn stop(&mut self, indexes: impl IntoIterator<Item = usize>) {
+    pub async fn stop(&mut self, indexes: impl IntoIterator<Item = usize>) {
         for index in indexes {
             self.servers[index].take().unwrap().stop().await;
         }
     }
 
-    fn disk(&self, index: usize) -> PathBuf {
+    pub fn disk(&self, index: usize) -> PathBuf {
         self.configs[index].data_dir.clone()
     }
 
-    async fn leader(&self) -> usize {
+    pub async fn leader(&self) -> usize {
         eventually(async || self.client.leader().await.ok()).await.into()
     }
 
     /// An election may end a call to mine, before or after its block.
-    async fn mine_to(&self, height: u32) -> Cursor {
+    pub async fn mine_to(&self, height: u32) -> Cursor {
         eventually(async || match self.client.tip().await.ok()? {
             tip if tip.height >= height => Some(tip),
             tip => self.control.mine(height - tip.height).await.ok(),
@@ -140,14 +140,14 @@ impl Three {
         .await
     }
 
-    async fn wait_until_all_have(&self, tip: Cursor) {
+    pub async fn wait_until_all_have(&self, tip: Cursor) {
         for endpoint in [0, 1, 2].map(|index| Endpoint::Local(self.disk(index))) {
             let is_there = |it: &tallyfern_admin::Status| it.height() == tip.height;
             eventually(async || endpoint.status().await.ok().filter(is_there)).await;
         }
     }
 
-    async fn assert_all_end_at(mut self, tip: Cursor) {
+    pub async fn assert_all_end_at(mut self, tip: Cursor) {
         self.wait_until_all_have(tip).await;
         self.stop(0..3).await;
         for index in 0..3 {
