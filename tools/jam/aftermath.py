@@ -5,6 +5,8 @@ from tables import LATE_MS
 
 # Waits are normal while this share of those under way is late at most.
 LATE_SHARE = 0.01
+# The phones have yet to write the history of the last seconds, whose waits then seem endless.
+UNWRITTEN_MS = 10_000
 
 
 def describe(waits: list[Wait], end_ms: int) -> str:
@@ -34,7 +36,7 @@ def is_normal_at(now_ms: int, waits: list[Wait]) -> bool:
 
 def print_recovery(waits: list[Wait], recovered_ms: int, end_ms: int) -> None:
     later = [it for it in waits if it.ended_ms > recovered_ms]
-    looks = range(recovered_ms, end_ms, 1000)
+    looks = range(recovered_ms, end_ms - UNWRITTEN_MS, 1000)
     last = max((it for it in looks if not is_normal_at(it, later)), default=recovered_ms - 1000)
     if not looks or last == looks[-1]:
         print("waits were not normal again by the end")
