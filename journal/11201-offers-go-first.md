@@ -22,6 +22,7 @@ The blank draft follows as it does behind a hello's offers. Every step existed, 
 - If the relay cannot admit an offer now, as under its brake, the claim goes on without it.
 - A letter from the payee's own relay is locked at once, and a relay sent no blank draft if all were. Behind a proposal it now does, or they would take a fifth round trip.
 - A relay of 0.9.0 takes the refusal for an ordinary one. With the relay's half switched off in the simulator, both waits were four round trips. An app of 0.9.0 waits as it did.
+  Both mixes were also run by hand with the released program, with a short-lived payment beside a letter.
 - A phone took any greeting of several frames for a narrow link, and then held a missed outbox of over eight back. It now goes by its dial.
 
 ## What it gains
