@@ -1,4 +1,4 @@
-//! Calling the phones whose payments wait: by a push if they sleep (the feature *wake*), and by a
+//! Calling the phones whose payments or outcomes wait: by a push if they sleep (the feature *wake*), and by a
 //! summons if their leader fails.
 
 use tallyfern_channel::{Violation, require};
@@ -28,7 +28,9 @@ impl WakePayeeHandler<'_> {
         self.effects.take_ended_sessions().for_each(|it| self.wakes.set_collecting(it, false));
         for session in talkers.filter_map(|it| self.sessions.get(&it)) {
             let has_mail = self.mail.has_any_for(&session.phone());
-            self.wakes.set_collecting(session.taken().token(), has_mail);
+            // This leader may die between an outcome's commit and its arrival (promise 1).
+            let has_news = has_mail || session.has_unheard_outcome();
+            self.wakes.set_collecting(session.taken().token(), has_news);
         }
     }
 

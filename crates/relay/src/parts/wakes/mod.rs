@@ -32,7 +32,7 @@ pub(crate) struct Wakes {
     has_news: BTreeMap<PhoneId, bool>,
     /// The next leader pushes these, as this one may die before its push arrives.
     to_push: Roster<PhoneId>,
-    /// Of the sessions whose phones have mail. Idle phones hear of a takeover only slowly.
+    /// Of the sessions whose phones have mail or an outcome. Idle phones hear of a takeover only slowly.
     to_summon: Roster<TakeoverToken>,
     reminders: Option<Reminders>,
 }
@@ -82,7 +82,7 @@ impl Wakes {
         }
     }
 
-    /// Whether the session with this token stands, and its phone has mail.
+    /// Whether the session with this token stands, and its phone has mail or may not have heard an outcome.
     pub fn set_collecting(&mut self, token: TakeoverToken, is_collecting: bool) {
         self.to_summon.set(token, is_collecting);
     }
