@@ -6,6 +6,7 @@ use std::future::pending;
 use std::io::ErrorKind;
 use std::iter::zip;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -249,6 +250,7 @@ pub async fn ask_all<T>(
     let began = Instant::now();
     let detour_after = question.detour_after.filter(|_| dial.addresses.len() > 1);
     let (persistence, has_failure) = (question.persistence, &watch::Sender::new(false));
+    let has_wanted_detour = &Vec::from_iter(dial.addresses.iter().map(|_| AtomicBool::new(false)));
     let attempt = |index: usize, turn: Turn| async move {
         match (turn, persistence.head_start(index)) {
             (Turn::First, Duration::ZERO) | (Turn::Last, _) => {}
@@ -259,14 +261,18 @@ pub async fn ask_all<T>(
                 sleep(persistence.pause(failures, began.elapsed())).await;
             }
         }
-        let wants_detour =
-            turn == Turn::Last || detour_after.is_some_and(|it| began.elapsed() >= it);
+        // A connection may take seconds, so this is decided as it stands.
+        let wants_detour = || {
+            let is_due = detour_after.is_some_and(|it| began.elapsed() >= it);
+            has_wanted_detour[index].store(is_due, Relaxed);
+            is_due || turn == Turn::Last
+        };
         (index, turn, ask(dial, index, question, wants_detour, switchboard).await)
     };
     let mut attempts: FuturesUnordered<_> =
         (0..dial.addresses.len()).map(|index| attempt(index, Turn::First)).collect();
     let mut failures = vec![None; dial.addresses.len()];
-    let mut has_last_turn = detour_after.is_some_and(|it| !it.is_zero());
+    let mut has_last_turn = detour_after.is_some();
     let race = async {
         while failures.contains(&None) {
             let (index, turn, answer) = attempts.next().await?;
@@ -283,7 +289,9 @@ pub async fn ask_all<T>(
             if !failures.contains(&None) && std::mem::take(&mut has_last_turn) {
                 attempts.clear();
                 for (index, failure) in failures.iter_mut().enumerate() {
-                    if failure.take_if(|it| *it == CloseCause::NotAccepting).is_some() {
+                    let may_carry = !has_wanted_detour[index].load(Relaxed);
+                    if failure.take_if(|it| may_carry && *it == CloseCause::NotAccepting).is_some()
+                    {
                         attempts.push(attempt(index, Turn::Last));
                     }
                 }
@@ -319,7 +327,7 @@ async fn ask(
     dial: &Dial,
     place: usize,
     question: &Question,
-    wants_detour: bool,
+    wants_detour: impl FnOnce() -> bool,
     switchboard: &Switchboard,
 ) -> Result<(Socket, BytesMut), CloseCause> {
     let exchange = async {
@@ -337,7 +345,7 @@ async fn ask(
                 socket?
             }
         };
-        let mut opening = if wants_detour { Opening::Detour.start() } else { Vec::new() };
+        let mut opening = if wants_detour() { Opening::Detour.start() } else { Vec::new() };
         opening.extend(&question.opening);
         socket.writer.write(&opening).await?;
         let message = socket.reader.read_opening(question.answer).await?;

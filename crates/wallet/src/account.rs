@@ -218,7 +218,7 @@ impl Parts {
     pub fn new(Setup { directory, seed, entropy }: Setup, account: Account) -> Self {
         Self {
             settings: Settings { seed },
-            context: Context::default(),
+            context: Context::with_lot(entropy.derive("lot", &[]).0[0]),
             effects: Effects::new(seed, entropy),
             directory,
             channels: Stored::new(ChannelsRecord {

@@ -19,9 +19,19 @@ pub(crate) struct Context {
     told_date: Option<ToldDate>,
     online_since_ms: Option<u64>,
     is_for_pages: bool,
+    lot: u8,
 }
 
 impl Context {
+    pub fn with_lot(lot: u8) -> Self {
+        Self { lot, ..Self::default() }
+    }
+
+    /// A byte that differs between phones, by which they spread their pauses.
+    pub fn lot(&self) -> u8 {
+        self.lot
+    }
+
     pub fn now_ms(&self) -> u64 {
         self.now_ms
     }

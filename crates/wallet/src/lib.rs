@@ -96,6 +96,7 @@ mod parts;
 pub mod phone;
 mod queries;
 mod records;
+mod retries;
 mod timing;
 mod upgrade;
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! How long the wallet waits for each thing.
 
 use crate::backoff::Backoff;
+use crate::retries::Retries;
 
 // The link to the relay
 
@@ -29,10 +30,10 @@ pub(crate) const BUSY_PONG_MS: u64 = 3000;
 pub(crate) const SOONEST_RETURN_MS: u16 = 1000;
 /// A connection that has lasted this long shows that earlier silences had another cause.
 pub(crate) const STEADY_MS: u64 = 5000;
-/// The pause before another dial doubles within these bounds.
-pub(crate) const DIAL_BACKOFF: Backoff = Backoff::between(100, 5000);
+/// A failover takes about a second, so the first pauses before another dial do not grow.
+pub(crate) const DIAL_RETRIES: Retries = Retries::after(10, (150, 7500));
 /// For a phone that had nothing to do. Its hellos are then no further apart than its pings were.
-pub(crate) const IDLE_DIAL_BACKOFF: Backoff = Backoff::between(100, 8000);
+pub(crate) const IDLE_DIAL_RETRIES: Retries = Retries::after(10, (150, 12_000));
 /// A failover is over by then. A relay that is silent for longer is more likely swamped.
 pub(crate) const EAGER_MS: u64 = 4000;
 /// A claim with less time left cannot wait out the pauses of a few sparing dials.
@@ -76,8 +77,10 @@ pub(crate) const SILENT_WAKE_MS: u64 = 1;
 pub(crate) fn idle_silence_ms(lot: u8) -> u64 {
     60_000 + 240_000 * u64::from(lot) / 256
 }
-/// The pause after a round's last call doubles within these bounds.
-pub(crate) const LOOKUP_BACKOFF: Backoff = Backoff::between(10_000, 80_000);
+/// Between a round's calls. If so many sources are silent too, the network is more likely at fault.
+pub(crate) const LOOKUP_RETRIES: Retries = Retries::after(8, (10_000, 80_000));
+/// After a round's last call.
+pub(crate) const ROUND_RETRIES: Retries = Retries::after(1, (10_000, 80_000));
 /// What that pause gains when a tower has said that there is no later directory.
 pub(crate) const TOWERS_WORD_MS: u64 = 40_000;
 /// The pause between visits in one coverage doubles within these bounds.
@@ -123,14 +126,15 @@ pub(crate) const UNHEARD_MS: u64 = 20_000;
 pub(crate) const OWED_PATIENCE_MS: u64 = 4000;
 /// Honest towers' heights differ by no more than the blocks of this long, and one on its way.
 pub(crate) const TOWER_SKEW_MS: u64 = 5000;
-/// Between tries to reach the towers, once several have failed.
-pub(crate) const ROUTE_BACKOFF: Backoff = Backoff::between(2000, 8000);
-/// The same for a mere question. The longest leaves its answer time before the phone reads the chain.
-pub(crate) const QUESTION_BACKOFF: Backoff = Backoff::between(4000, 16_000);
+/// Between tries to leave records with towers. The budget takes four groups both ways.
+pub(crate) const ROUTE_RETRIES: Retries = Retries::after(8, (2000, 8000));
+/// The same for a mere question. The budget gets a phone past three dead groups, and the longest pause
+/// leaves its answer time before the phone reads the chain.
+pub(crate) const QUESTION_RETRIES: Retries = Retries::after(4, (4000, 16_000));
 /// From a question's failure through the relay to the first dial of towers for one.
 pub(crate) const FIRST_CALL_MS: u64 = 4000;
 /// Between later such dials, each of which costs towers more than a whole wake. It doubles twice each time.
-pub(crate) const CALL_BACKOFF: Backoff = Backoff::between(16_000, 256_000);
+pub(crate) const CALL_RETRIES: Retries = Retries::after(0, (16_000, 256_000));
 /// The least pause of a claim. Near its deadline, full pauses would use up the blocks that a claim has left.
 pub(crate) const CLAIM_PAUSE_MS: u64 = 250;
 /// The most that an envelope's size adds to the wait for the relay (R19). An honest relay shows no
@@ -147,15 +151,15 @@ pub(crate) const SILENCE_LAPSE_MS: u64 = 7 * 24 * 3_600_000;
 pub(crate) const BACKUP_PATIENCE_MS: u64 = 10_000;
 /// It doubles with each failure.
 pub(crate) const BACKUP_PATIENCE: Backoff = Backoff::between(BACKUP_PATIENCE_MS, 40_000);
-/// The pause after a failure doubles within these bounds.
-pub(crate) const BACKUP_BACKOFF: Backoff = Backoff::between(1000, 16_000);
+/// Between calls to one relay.
+pub(crate) const BACKUP_RETRIES: Retries = Retries::after(1, (1000, 16_000));
 /// Once one relay has known the phone, the silent ones are waited for only this long.
 pub(crate) const BACKUP_STRAGGLERS_MS: u64 = 3000;
 
 // The diary
 
-/// The pause between tries to store a page doubles within these bounds.
-pub(crate) const PAGE_BACKOFF: Backoff = Backoff::between(1000, 16_000);
+/// Between tries to store a page. Once the budget is spent, a sync waits no longer.
+pub(crate) const PAGE_RETRIES: Retries = Retries::after(4, (1000, 16_000));
 /// From the last answer of any tower, as all of them share the phone's link. It doubles with each
 /// failure. The first covers a greeting, which takes two round trips of the slowest link.
 pub(crate) const READ_PATIENCE: Backoff = Backoff::between(SLOW_DIAL_MS + 1000, 28_000);
@@ -163,8 +167,8 @@ pub(crate) const READ_PATIENCE: Backoff = Backoff::between(SLOW_DIAL_MS + 1000, 
 pub(crate) const READ_STRAGGLERS_MS: u64 = 500;
 /// A tower is as near as the chain. If none has answered so long after that, a restore goes on.
 pub(crate) const ALL_SILENT_MS: u64 = 1500;
-/// The pause after a failure doubles within these bounds.
-pub(crate) const READ_BACKOFF: Backoff = Backoff::between(1000, 64_000);
+/// Between calls to one tower.
+pub(crate) const READ_RETRIES: Retries = Retries::after(1, (1000, 64_000));
 /// A portion that comes within this time is followed by one of twice its size.
 pub(crate) const QUICK_READ_MS: u64 = 2500;
 /// A phone that stays online asks each group that has its records this often.
@@ -173,7 +177,7 @@ pub(crate) const RECOUNT_MS: u64 = 3_600_000;
 pub(crate) const GAP_MS: u64 = 20;
 /// What earlier pages have already is told over many spells, so that it holds no sync up for long.
 pub(crate) const SPELL_MS: u64 = 60_000;
-/// With no session for so long, pages go directly.
-pub(crate) const SESSION_PATIENCE_MS: u64 = 4000;
+/// With no session for so long at most, pages go directly. All of a relay's phones lose theirs together.
+pub(crate) const SESSION_PATIENCE_MS: u64 = 8000;
 /// However long the relay's stalls have made the link's patience (R19).
 pub(crate) const MAX_ROUND_TRIP_MS: u64 = 4000;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::{self, IpAddr};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::thread;
 use std::time::Duration;
 
@@ -18,10 +18,11 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::framing::{Opening, put_datagram};
 use crate::names::{self, Route};
+use crate::pace::Pace;
 
 /// For each step before bytes flow.
 const SETUP_TIMEOUT: Duration = Duration::from_secs(3);
@@ -29,6 +30,9 @@ const SETUP_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_UNKNOWN: usize = 512;
 /// Each takes two of the file descriptors that a follower keeps for when it leads.
 const MAX_CARRIED: usize = 7000;
+/// Each second, to a leader that has no time. It tells all whom it hears to wait, so few ask for a
+/// detour unless the network loses packets, and then more would add to that.
+const RATIONED_CALLERS: usize = 10;
 
 /// Servers with one link key, of which one leads.
 pub struct Group {
@@ -40,7 +44,7 @@ pub struct Group {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Leader {
     pub index: usize,
-    /// If not, a caller waits for the leader itself and not for a path, and none is carried.
+    /// If not, only a few callers are carried to it.
     pub has_time: bool,
 }
 
@@ -68,6 +72,7 @@ struct Shared {
     unknown_tunnels: Arc<Semaphore>,
     carried: Arc<Semaphore>,
     carried_in: AtomicU64,
+    ration: Mutex<Pace>,
     is_congested: AtomicBool,
     is_jammed: AtomicBool,
     _running: oneshot::Sender<()>,
@@ -87,6 +92,7 @@ impl Ferry {
             unknown_tunnels: Arc::new(Semaphore::new(MAX_UNKNOWN)),
             carried: Arc::new(Semaphore::new(MAX_CARRIED)),
             carried_in: AtomicU64::new(0),
+            ration: Mutex::new(Pace::new(RATIONED_CALLERS)),
             is_congested: AtomicBool::new(false),
             is_jammed: AtomicBool::new(false),
             _running,
@@ -110,9 +116,13 @@ impl Ferry {
         self.0.is_congested.store(is_congested, Relaxed);
     }
 
-    /// If so, a caller that the leader does not answer would fare no better by TCP, or through here.
     pub fn is_congested(&self) -> bool {
         self.0.is_congested.load(Relaxed)
+    }
+
+    /// If so, a caller that the leader does not answer would fare no better by TCP, or through here.
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.is_congested() && !self.0.leader.borrow().is_some_and(|it| it.has_time)
     }
 
     /// The links within the group are as late as those that leave it. A detour would then win a trial
@@ -159,12 +169,12 @@ impl Ferry {
 
     /// A socket that has come to this server's listener while it does not lead.
     pub(crate) fn take_caller(&self, caller: TcpStream) {
-        let leader = self.0.leader.borrow().filter(|it| it.has_time);
-        if let Some(Leader { index, .. }) = leader
+        let leader = *self.0.leader.borrow();
+        if let Some(leader) = leader
             && let Ok(place) = self.0.unknown_callers.clone().try_acquire_owned()
             && let Ok(caller) = caller.into_std()
         {
-            self.0.runtime.spawn(self.clone().carry(caller, index, place));
+            self.0.runtime.spawn(self.clone().carry(caller, leader, place));
         }
     }
 
@@ -177,13 +187,14 @@ impl Ferry {
     async fn carry(
         self,
         caller: net::TcpStream,
-        leader: usize,
+        Leader { index: leader, has_time }: Leader,
         unknown: OwnedSemaphorePermit,
     ) -> io::Result<()> {
         let (mut caller, wanted) = (TcpStream::from_std(caller)?, Opening::Detour.start());
         let mut asked = vec![0; wanted.len()];
         timeout(SETUP_TIMEOUT, caller.read_exact(&mut asked)).await??;
-        let Some(_place) = self.0.carried.try_acquire().ok().filter(|_| asked == wanted) else {
+        let is_taken = asked == wanted && (has_time || self.take_ration());
+        let Some(_place) = self.0.carried.try_acquire().ok().filter(|_| is_taken) else {
             return Ok(());
         };
         drop(unknown);
@@ -195,6 +206,11 @@ impl Ferry {
             ended = splice(caller, tunnel) => ended,
             _ = leaders.wait_for(|it| it.is_some_and(|it| it.index != leader)) => Ok(()),
         }
+    }
+
+    fn take_ration(&self) -> bool {
+        let (mut ration, now) = (self.0.ration.lock().expect("no holder panics"), Instant::now());
+        ration.rests_until(now).is_none().then(|| ration.spend(1, now)).is_some()
     }
 
     async fn open(&self, other: usize, errand: &Errand) -> io::Result<TcpStream> {

@@ -94,6 +94,10 @@ impl Tokens {
         true
     }
 
+    pub fn has(&self, id: Id, phone: SocketAddr) -> bool {
+        self.all.contains_key(&(sender_of(phone), id))
+    }
+
     pub fn are_a_crowd(&self) -> bool {
         self.all.len() >= CROWD
     }

@@ -128,7 +128,8 @@ async fn a_follower_carries_a_phone_that_cannot_reach_the_leader_until_the_leade
 }
 
 #[tokio::test]
-async fn a_congested_follower_with_many_phones_calls_their_dials_by_tcp_off() {
+async fn a_congested_follower_with_many_phones_calls_their_dials_by_tcp_off_unless_its_leader_has_time()
+ {
     let limits = Limits { handshake_timeout: Duration::from_secs(4), ..Limits::phones() };
     let [_leader, follower] = group(limits, GROUP_KEY, "").await;
     let crowd = UdpSocket::bind(free_address()).await.unwrap();
@@ -137,8 +138,11 @@ async fn a_congested_follower_with_many_phones_calls_their_dials_by_tcp_off() {
         crowd.send_to(&enlisting, &follower.node.address).await.unwrap();
         eventually(crowd.recv(&mut [0; 100])).await.unwrap();
     }
-    for (is_congested, tcp_connections) in [(false, 1), (true, 0)] {
+    for (is_congested, has_time, tcp_connections) in
+        [(false, false, 1), (true, true, 1), (true, false, 0)]
+    {
         follower.ferry.set_congested(is_congested);
+        follower.ferry.set_leader(Some(Leader { index: 0, has_time }));
         let path = Middlebox::start(&follower.node.address, Tcp::Hangs, |_, _| true).await;
         let (mut phone, outlook) =
             (Node::client(), Outlook { is_sparing: true, ..Outlook::default() });
@@ -149,18 +153,31 @@ async fn a_congested_follower_with_many_phones_calls_their_dials_by_tcp_off() {
 }
 
 #[tokio::test]
-async fn nobody_is_carried_to_a_busy_leader_or_by_a_stranger() {
-    let limits = Limits::phones();
-    for (has_time, followers_key) in [(false, GROUP_KEY), (true, Secret([8; 32]))] {
-        let [leader, follower] = group(limits, followers_key, "").await;
-        follower.ferry.set_leader(Some(Leader { index: 0, has_time }));
-        echo(leader.node);
-        let mut phone = Node::client();
-        let connection =
-            phone.board.dial(dial_to(&[&follower.node.address, &free_address()], limits));
-        assert_eq!(phone.closed(connection).await, CloseCause::NotAccepting);
-        assert_eq!(leader.ferry.carried_in(), 0);
+async fn a_few_are_carried_to_a_busy_leader() {
+    const CALLERS: u64 = 100;
+    let (limits, began) = (Limits::phones(), std::time::Instant::now());
+    let [leader, follower] = group(limits, GROUP_KEY, "").await;
+    follower.ferry.set_leader(Some(Leader { index: 0, has_time: false }));
+    echo(leader.node);
+    let (mut phones, dial) =
+        (Node::client(), dial_to(&[&follower.node.address, &free_address()], limits));
+    (0..CALLERS).for_each(|_| _ = phones.board.dial(dial.clone()));
+    let mut welcomed = 0;
+    for _ in 0..CALLERS {
+        welcomed += u128::from(matches!(phones.next().await, Event::Frame { .. }));
     }
+    assert!((1..=3 + began.elapsed().as_millis() / 100).contains(&welcomed), "{welcomed}");
+}
+
+#[tokio::test]
+async fn nobody_is_carried_by_a_stranger() {
+    let limits = Limits::phones();
+    let [leader, follower] = group(limits, Secret([8; 32]), "").await;
+    echo(leader.node);
+    let mut phone = Node::client();
+    let connection = phone.board.dial(dial_to(&[&follower.node.address, &free_address()], limits));
+    assert_eq!(phone.closed(connection).await, CloseCause::NotAccepting);
+    assert_eq!(leader.ferry.carried_in(), 0);
 }
 
 #[tokio::test]

@@ -40,7 +40,13 @@ async fn cost(is_sparing: bool, followers: usize) -> (usize, usize) {
 
 #[tokio::test]
 async fn an_unanswered_dial_tries_each_replica_both_ways_and_sends_little() {
-    let cases = [(false, 0, (22, 3)), (false, 2, (22, 9)), (true, 0, (12, 3)), (true, 2, (12, 5))];
+    let cases = [
+        (false, 0, (22, 3)),
+        (false, 2, (22, 9)),
+        (true, 0, (12, 3)),
+        (true, 2, (12, 5)),
+        (true, 3, (12, 3)),
+    ];
     let checks = cases.map(async |(is_sparing, followers, (most_hellos, most_connections))| {
         let (hellos, connections) = cost(is_sparing, followers).await;
         assert!(

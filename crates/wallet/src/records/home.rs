@@ -239,11 +239,6 @@ impl Home {
         self.unheard.as_deref().filter(|it| self.is_commitment_of(&it.live().state, txid))
     }
 
-    /// A byte that differs between phones, by which they spread their pauses.
-    pub fn lot(&self) -> u8 {
-        self.ticket.tag.0[0]
-    }
-
     pub fn is_closed(&self) -> bool {
         self.phase.is_closed()
     }

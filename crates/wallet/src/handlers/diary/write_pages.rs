@@ -16,6 +16,7 @@ use crate::parts::diary::writer::Haste;
 use crate::parts::towers::route::Route;
 use crate::records::coins::Wish;
 use crate::records::incoming::{IncomingStage, is_owed_back};
+use crate::retries::Pause;
 use crate::timing::{MAX_ROUND_TRIP_MS, SESSION_PATIENCE_MS};
 
 /// A page holds up what follows it, so on a slow link it takes about a second.
@@ -110,9 +111,10 @@ impl WritePagesHandler<'_> {
         let patience_ms =
             if is_urgent || self.context.is_for_pages() { 0 } else { SESSION_PATIENCE_MS };
         let courier = &mut self.diary_calls.courier;
-        let (route, mut due_ms) = (courier.route(), courier.not_before_ms());
+        let (route, mut due_ms) = (courier.route(), courier.not_before_ms(self.context));
         if session.is_none() && !route.is_direct() {
-            due_ms = due_ms.max(courier.wait_for_session(now_ms) + patience_ms);
+            let patience = Pause::up_to(patience_ms, courier.wait_for_session(now_ms));
+            due_ms = due_ms.max(patience.ends_ms(self.context));
         }
         self.seal_short_page();
         let (is_free, short) = (!self.backups().is_link_needed(), self.diary.writer.short_page());

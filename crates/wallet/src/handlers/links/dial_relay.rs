@@ -39,6 +39,9 @@ impl DialRelayHandler<'_> {
             let stake = self.stake();
             self.link.set_stake(stake);
         }
+        if let Some(link) = self.link.leave_line_for(|| !self.outgoing.lookups().is_empty()) {
+            self.effects.output(Output::Close { link });
+        }
         if self.link.may_be_gone() {
             self.visit_old_relays().make_put_off_visits();
         }
@@ -92,6 +95,7 @@ impl DialRelayHandler<'_> {
             features: self.wake_token.features(),
             ..Hello::default()
         };
+        self.link.note_hello(!hello.lookups.is_empty());
         self.offer_payment().offer_early(&mut hello);
         let seed = self.settings.seed;
         let own_key = self.link.key(&seed);

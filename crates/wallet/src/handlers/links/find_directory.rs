@@ -11,7 +11,6 @@ use tallyfern_wire::{Height, codec, frame};
 use crate::borrows::FindDirectoryHandler;
 use crate::io::{LinkId, Output};
 use crate::parts::relays::directory_lookup::Source;
-use crate::records::home::Home;
 use crate::timing::{GLANCE_MS, SILENCE_MS, SILENT_WAKE_MS, SLOW_DIAL_MS, idle_silence_ms};
 
 /// A claim with more left ends in time on any link.
@@ -37,7 +36,7 @@ impl FindDirectoryHandler<'_> {
             self.patience.set_waited_ms(0);
         }
         let was_cut = self.link.was_cut();
-        let lot = self.channels.usable_home().map_or(0, Home::lot);
+        let lot = self.context.lot();
         let idle_ms = if self.link.effort().is_idle() { idle_silence_ms(lot) } else { 0 };
         let at_ms = since_ms + SILENCE_MS + idle_ms + if was_cut { 0 } else { SLOW_DIAL_MS };
         let is_early = self.directory_lookup.follows_silence() && !self.needs_link_for_claim();
@@ -152,7 +151,7 @@ impl FindDirectoryHandler<'_> {
         }
         let next_call_ms =
             self.context.now_ms() + SILENCE_MS + 2 * self.link_history.round_trip_ms();
-        self.directory_lookup.on_dial(link, source, next_call_ms);
+        self.directory_lookup.on_dial(link, source, next_call_ms, self.context);
         self.directory_lookup.put_next_round_off(self.context);
         self.effects.is_due(self.context, self.directory_lookup.next_call_ms());
     }

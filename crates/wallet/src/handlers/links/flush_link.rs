@@ -5,8 +5,7 @@ use crate::io::{Event, Output};
 
 impl FlushLinkHandler<'_> {
     pub fn lose_link(&mut self) {
-        let (now_ms, jitter) = (self.context.now_ms(), self.effects.draw().0[0]);
-        self.link.on_loss(now_ms, jitter);
+        self.link.on_loss(self.context);
     }
 
     /// Starts a new session at once, as the channel or the relay has changed. What the turn has said

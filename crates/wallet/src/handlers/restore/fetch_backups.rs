@@ -24,8 +24,10 @@ impl FetchBackupsHandler<'_> {
             }
         }
         for relay in self.recovery.unasked_relays().collect::<Vec<_>>() {
-            let (is_free, at_ms) =
-                (self.backup_fetch.has_room(), self.backup_fetch.not_before_ms(relay));
+            let (is_free, at_ms) = (
+                self.backup_fetch.has_room(),
+                self.backup_fetch.not_before_ms(relay, self.context),
+            );
             if is_free
                 && !self.backup_fetch.is_calling(relay)
                 && self.effects.is_due(self.context, at_ms)

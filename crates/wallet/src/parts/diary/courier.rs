@@ -7,12 +7,11 @@ use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, Subject};
 use tallyfern_wire::{GroupId, TowerId};
 
+use crate::context::Context;
 use crate::io::LinkId;
 use crate::parts::towers::route::Route;
-use crate::timing::{GAP_MS, PAGE_BACKOFF};
-
-/// After so many failures in a row a sync waits no longer, and the courier pauses between tries.
-const QUICK_FAILURES: u32 = 4;
+use crate::retries::Pause;
+use crate::timing::{GAP_MS, PAGE_RETRIES};
 
 const PROBE_PAUSE_MS: u64 = 20_000;
 
@@ -24,7 +23,7 @@ pub(crate) struct Courier {
     channel: Option<u32>,
     has_pages: bool,
     failures: u32,
-    not_before_ms: u64,
+    pause: Pause,
     /// When the pages that have gone directly have had their gaps.
     paced_until_ms: u64,
     /// Since when a page has been waiting for a session.
@@ -85,11 +84,11 @@ impl Courier {
     }
 
     pub fn is_stuck(&self) -> bool {
-        self.failures >= QUICK_FAILURES
+        self.failures >= PAGE_RETRIES.budget()
     }
 
-    pub fn not_before_ms(&self) -> u64 {
-        self.not_before_ms.max(self.paced_until_ms)
+    pub fn not_before_ms(&self, context: &Context) -> u64 {
+        self.pause.ends_ms(context).max(self.paced_until_ms)
     }
 
     pub fn wait_for_session(&mut self, now_ms: u64) -> u64 {
@@ -119,7 +118,8 @@ impl Courier {
     /// Towers have taken a record, so a page that has failed gets another try at once, beside
     /// any that is under way.
     pub fn on_towers_heard(&mut self) {
-        (self.failures, self.not_before_ms) = (self.failures.min(QUICK_FAILURES - 2), 0);
+        self.failures = self.failures.min(PAGE_RETRIES.budget() - 2);
+        self.pause = Pause::default();
     }
 
     pub fn is_carrying(&self, page: &DiaryPage) -> bool {
@@ -179,9 +179,7 @@ impl Courier {
         let Some(errand) = self.errands.get_mut(&number) else { return };
         if errand.until_ms.take().is_some() && !errand.is_notice && errand.route >= self.route {
             (self.route, self.failures) = (errand.route.next(), self.failures + 1);
-            if let Some(slow) = self.failures.checked_sub(QUICK_FAILURES) {
-                self.not_before_ms = now_ms + PAGE_BACKOFF.doubled_ms(slow);
-            }
+            self.pause = PAGE_RETRIES.pause(self.failures, now_ms);
         }
     }
 
@@ -203,7 +201,7 @@ impl Courier {
             let Errand { page, group, is_notice, route, .. } = self.errands.remove(&number)?;
             if !is_notice {
                 self.errands.retain(|_, it| it.page != page);
-                (self.route, self.failures, self.not_before_ms) = (route.restarted(), 0, 0);
+                (self.route, self.failures, self.pause) = (route.restarted(), 0, Pause::default());
             }
             return Some(Result::Stored(page, group, room));
         }

@@ -7,11 +7,11 @@ use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::diary::{MAX_PAGE_BYTES, MAX_READ_BYTES, PageId};
 use tallyfern_wire::directory::{Directory, TowerEntry};
 
-use crate::backoff::Pauses;
 use crate::context::Context;
 use crate::effects::Effects;
 use crate::io::{LinkId, Output};
-use crate::timing::{GAP_MS, QUICK_READ_MS, READ_BACKOFF, READ_PATIENCE};
+use crate::retries::Pauses;
+use crate::timing::{GAP_MS, QUICK_READ_MS, READ_PATIENCE, READ_RETRIES};
 
 const AT_ONCE: usize = 12;
 const FIRST_BYTES: u32 = 2048;
@@ -64,7 +64,7 @@ impl Reader {
 
     pub fn fail(&mut self, link: LinkId, now_ms: u64) {
         let Some(call) = self.calls.remove(&link) else { return };
-        self.pauses.on_failure(call.tower, READ_BACKOFF, now_ms);
+        self.pauses.on_failure(call.tower, READ_RETRIES, now_ms);
     }
 
     pub fn portion_bytes(&self) -> u32 {
@@ -172,7 +172,8 @@ impl Reader {
     }
 
     pub fn may_call(&self, tower: TowerId, context: &Context, effects: &mut Effects) -> bool {
-        self.calls.len() < AT_ONCE && effects.is_due(context, self.pauses.not_before_ms(tower))
+        self.calls.len() < AT_ONCE
+            && effects.is_due(context, self.pauses.not_before_ms(tower, context))
     }
 
     pub fn on_dial(&mut self, link: LinkId, tower: TowerId, link_key: DhPublic, asked_ms: u64) {

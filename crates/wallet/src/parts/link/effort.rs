@@ -5,7 +5,8 @@
 
 use tallyfern_net::datagram::Urgency;
 
-use crate::timing::{DIAL_BACKOFF, EAGER_MS, IDLE_DIAL_BACKOFF};
+use crate::retries::Pause;
+use crate::timing::{DIAL_RETRIES, EAGER_MS, IDLE_DIAL_RETRIES};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Stake {
@@ -62,11 +63,12 @@ impl Effort {
         self.stake != Stake::Deadline && self.eager_until_ms.is_some_and(|ms| ms <= now_ms)
     }
 
-    /// The mean pause after a dial that took `took_ms` to fail. A long one counts as many short ones.
-    pub fn pause_ms(&self, doublings: u32, took_ms: u64) -> u64 {
-        let backoff = if self.is_idle() { IDLE_DIAL_BACKOFF } else { DIAL_BACKOFF };
+    /// After a dial that took `took_ms` to fail. A long one counts as many short ones.
+    pub fn pause(&self, failures: u32, took_ms: u64, now_ms: u64) -> Pause {
+        let retries = if self.is_idle() { IDLE_DIAL_RETRIES } else { DIAL_RETRIES };
         let silent_ms = if self.stake == Stake::Deadline { 0 } else { took_ms };
-        backoff.doubled_ms(doublings).max(backoff.next_ms(silent_ms.saturating_sub(EAGER_MS)))
+        let retries = retries.at_least(3 * silent_ms.saturating_sub(EAGER_MS));
+        retries.pause(failures.max(retries.budget()), now_ms)
     }
 }
 
@@ -106,9 +108,10 @@ mod tests {
     #[test]
     fn the_pause_after_a_silent_dial_depends_on_the_stake_and_that_after_a_refused_one_does_not() {
         let pauses = |took_ms| {
-            [Stake::Deadline, Stake::Waiting, Stake::Nothing]
-                .map(|stake| after_a_quiet_link(stake, false).pause_ms(0, took_ms))
+            [Stake::Deadline, Stake::Waiting, Stake::Nothing].map(|stake| {
+                after_a_quiet_link(stake, false).pause(0, took_ms, 0).ends_ms(&Default::default())
+            })
         };
-        assert_eq!((pauses(600), pauses(15_000)), ([100; 3], [100, 5000, 8000]));
+        assert_eq!((pauses(600), pauses(15_000)), ([150; 3], [150, 7500, 12_000]));
     }
 }

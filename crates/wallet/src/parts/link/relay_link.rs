@@ -21,10 +21,8 @@ use crate::parts::link::notice::Notice;
 use crate::parts::link::round_trip::RoundTrip;
 use crate::parts::link::session::Session;
 use crate::records::home::Home;
-use crate::timing::{EAGER_MS, GUESS_MS, OWED_PATIENCE_MS, SERVICE_MS, STEADY_MS};
+use crate::timing::{DIAL_RETRIES, EAGER_MS, GUESS_MS, OWED_PATIENCE_MS, SERVICE_MS, STEADY_MS};
 
-/// A failover takes about a second, so the first retries do not slow down.
-const QUICK_RETRIES: u32 = 10;
 /// A machine that is off refuses nothing, and each silence takes longer than all quick retries.
 const SILENCES_TO_SEEK: u32 = 2;
 const MAX_DOUBLINGS: u32 = 4;
@@ -47,6 +45,8 @@ pub(crate) struct RelayLink {
     seemed_narrow: bool,
     /// The relay's last word was that the phone must wait for its greeting.
     is_in_line: bool,
+    /// The last hello showed payments that wait to be saved.
+    has_shown_outbox: bool,
     /// When its greeting came, if it had to wait for that.
     in_line_ms: Option<u64>,
     /// Until then it pauses after any loss, or a relay could keep it dialling.
@@ -79,6 +79,18 @@ impl RelayLink {
 
     pub fn is_in_line(&self) -> bool {
         self.is_in_line
+    }
+
+    pub fn note_hello(&mut self, shows_outbox: bool) {
+        self.has_shown_outbox = shows_outbox;
+    }
+
+    /// Gives the link to hang up, if the outbox has filled since a hello that still waits. That one
+    /// stands behind all business, and the next moves the phone up to its old place among it.
+    pub fn leave_line_for(&mut self, has_outbox: impl FnOnce() -> bool) -> Option<LinkId> {
+        let State::InLine { link, .. } = self.state else { return None };
+        (!self.has_shown_outbox && has_outbox()).then(|| self.state = State::default())?;
+        Some(link)
     }
 
     pub fn on_welcome(&mut self) {
@@ -140,7 +152,7 @@ impl RelayLink {
     }
 
     pub fn may_be_gone(&self) -> bool {
-        (self.failures > QUICK_RETRIES || self.silences >= SILENCES_TO_SEEK)
+        (self.failures > DIAL_RETRIES.budget() || self.silences >= SILENCES_TO_SEEK)
             && self.connection().is_none()
     }
 
@@ -245,26 +257,25 @@ impl RelayLink {
         }
     }
 
-    pub fn on_loss(&mut self, now_ms: u64, jitter: u8) {
+    pub fn on_loss(&mut self, context: &Context) {
+        let now_ms = context.now_ms();
         self.note_quiet_end(now_ms, false);
         let took_ms = match self.state {
             State::Dialling { since_ms, .. } => now_ms.saturating_sub(since_ms),
             _ => 0,
         };
-        let mut delay_ms =
-            self.effort.pause_ms(self.failures.saturating_sub(QUICK_RETRIES), took_ms);
+        let mut until_ms = self.effort.pause(self.failures, took_ms, now_ms).ends_ms(context);
         // A session's first loss is most likely a takeover, whose news the new leader has paced.
         if self.failures == 0 && self.connection().is_some() && now_ms >= self.hurries_from_ms {
-            (delay_ms, self.hurries_from_ms) = (0, now_ms + STEADY_MS);
+            (until_ms, self.hurries_from_ms) = (now_ms, now_ms + STEADY_MS);
         }
-        let until_ms = now_ms + delay_ms / 2 + delay_ms * u64::from(jitter) / 256;
         (self.state, self.failures) = (State::Waiting { until_ms }, self.failures + 1);
         self.is_in_line = false;
     }
 
     /// A relay that has broken the protocol gets no quick retries.
     pub fn on_violation(&mut self) {
-        self.failures += QUICK_RETRIES;
+        self.failures += DIAL_RETRIES.budget();
     }
 
     pub fn start_afresh(&mut self) {

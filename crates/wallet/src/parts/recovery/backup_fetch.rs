@@ -6,10 +6,11 @@ use tallyfern_channel::{Violation, require};
 use tallyfern_wire::RelayId;
 use tallyfern_wire::backup::{BACKUP_PORTION_BYTES, BackupStart, MAX_BACKUP_BYTES};
 
-use crate::backoff::Pauses;
+use crate::context::Context;
 use crate::effects::Effects;
 use crate::io::{LinkId, Output};
-use crate::timing::{BACKUP_BACKOFF, BACKUP_PATIENCE};
+use crate::retries::Pauses;
+use crate::timing::{BACKUP_PATIENCE, BACKUP_RETRIES};
 
 const AT_ONCE: usize = 8;
 /// A backup is allowed 2 kbit/s, as it shares the link with three towers.
@@ -111,8 +112,8 @@ impl BackupFetch {
         self.calls.len() < AT_ONCE
     }
 
-    pub fn not_before_ms(&self, relay: RelayId) -> u64 {
-        self.pauses.not_before_ms(relay)
+    pub fn not_before_ms(&self, relay: RelayId, context: &Context) -> u64 {
+        self.pauses.not_before_ms(relay, context)
     }
 
     pub fn relay_of(&self, link: LinkId) -> RelayId {
@@ -136,7 +137,7 @@ impl BackupFetch {
     /// Ends the call, and puts the next one to its relay off.
     pub fn fail(&mut self, link: LinkId, now_ms: u64) -> Option<RelayId> {
         let relay = self.calls.remove(&link)?.relay;
-        self.pauses.on_failure(relay, BACKUP_BACKOFF, now_ms);
+        self.pauses.on_failure(relay, BACKUP_RETRIES, now_ms);
         Some(relay)
     }
 

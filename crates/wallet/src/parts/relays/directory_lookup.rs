@@ -8,11 +8,9 @@ use tallyfern_wire::{RelayId, TowerId};
 use crate::context::Context;
 use crate::effects::Effects;
 use crate::io::{LinkId, Output};
-use crate::timing::{LOOKUP_BACKOFF, TOWERS_WORD_MS};
+use crate::timing::{LOOKUP_RETRIES, ROUND_RETRIES, TOWERS_WORD_MS};
 
-/// If so many sources are silent too, the network is more likely at fault, and the calls slow down.
-const QUICK_CALLS: u32 = 8;
-/// So many of those are left open, in case the link is slow. Each other one ends when the next begins.
+/// So many calls are left open, in case the link is slow. Each other one ends when the next begins.
 const PATIENT_CALLS: usize = 2;
 /// From this call on the chain is asked too, unless a source has answered.
 const CHAINS_TURN: u32 = 3;
@@ -69,8 +67,7 @@ impl DirectoryLookup {
     }
 
     pub fn put_next_round_off(&mut self, context: &Context) {
-        let pause_ms = LOOKUP_BACKOFF.doubled_ms(self.rounds.saturating_sub(1));
-        self.next_round_ms = context.now_ms() + pause_ms;
+        self.next_round_ms = ROUND_RETRIES.pause(self.rounds, context.now_ms()).ends_ms(context);
     }
 
     pub fn has_link(&self, link: LinkId) -> bool {
@@ -81,7 +78,7 @@ impl DirectoryLookup {
         let round = &mut self.round;
         round.calls.remove(&link);
         // Any other call has outlasted its patience, so it was not refused.
-        if round.unanswered < QUICK_CALLS && round.calls.keys().all(|&it| it < link) {
+        if round.unanswered < LOOKUP_RETRIES.budget() && round.calls.keys().all(|&it| it < link) {
             (round.next_call_ms, round.unanswered) = (0, round.unanswered.saturating_sub(1));
         }
     }
@@ -121,14 +118,13 @@ impl DirectoryLookup {
         (calls.len() > PATIENT_CALLS).then(|| calls.pop_last())?.map(|(link, _)| link)
     }
 
-    pub fn on_dial(&mut self, link: LinkId, source: Source, next_call_ms: u64) {
+    pub fn on_dial(&mut self, link: LinkId, source: Source, next_call_ms: u64, context: &Context) {
         let round = &mut self.round;
         round.untried.pop_front();
         round.calls.insert(link, source);
         (round.unanswered, round.tried) = (round.unanswered + 1, round.tried + 1);
-        let doublings = round.unanswered.checked_sub(QUICK_CALLS);
-        let pause_ms = doublings.map_or(0, |it| LOOKUP_BACKOFF.doubled_ms(it));
-        round.next_call_ms = next_call_ms + pause_ms;
+        let pause = LOOKUP_RETRIES.pause(round.unanswered, next_call_ms);
+        round.next_call_ms = pause.ends_ms(context).max(next_call_ms);
     }
 
     /// One source speaks for all of its kind. Gives the calls that are needless now.

@@ -18,7 +18,7 @@ fn a_relay_that_gives_no_backup_is_called_ever_more_rarely() {
     let pauses_ms = [1, 2, 3, 4, 5, 6].map(|link| {
         fetch.on_dial(LinkId(link), Call::new(RELAY, Vec::new(), 0));
         assert_eq!(fetch.fail(LinkId(link), 0), Some(RELAY));
-        fetch.not_before_ms(RELAY)
+        fetch.not_before_ms(RELAY, &Default::default())
     });
     assert_eq!(pauses_ms, [1000, 2000, 4000, 8000, 16_000, 16_000]);
 }
@@ -38,8 +38,8 @@ fn one_towers_word_ends_a_lookup_unless_the_wallet_lacks_a_channel() {
     let [first, second, third] = [0, 1, 2].map(|id| Source::Tower(TowerId(id)));
     let mut lookup = DirectoryLookup::default();
     lookup.begin_round([first, second, third, Source::Relay(RELAY)].into(), false);
-    lookup.on_dial(LinkId(1), first, 0);
-    lookup.on_dial(LinkId(2), second, 0);
+    lookup.on_dial(LinkId(1), first, 0, &Default::default());
+    lookup.on_dial(LinkId(2), second, 0, &Default::default());
     assert_eq!(lookup.on_no_news(true), [LinkId(1), LinkId(2)]);
     assert!(lookup.next_source(true).is_none());
     assert!(matches!(lookup.next_source(false), Some(Source::Relay(RELAY))));
@@ -50,7 +50,7 @@ fn a_lookup_among_silent_servers_slows_down_and_keeps_three_calls_at_most() {
     let (mut lookup, mut hung_up) = (DirectoryLookup::default(), 0);
     let pauses_ms: [_; 12] = std::array::from_fn(|link| {
         hung_up += lookup.take_hasty_call().into_iter().count();
-        lookup.on_dial(LinkId(link as u64), Source::Relay(RELAY), 0);
+        lookup.on_dial(LinkId(link as u64), Source::Relay(RELAY), 0, &Default::default());
         lookup.next_call_ms()
     });
     assert_eq!((&pauses_ms[6..], hung_up), (&[0, 10_000, 20_000, 40_000, 80_000, 80_000][..], 9));

@@ -6,35 +6,29 @@ use std::collections::BTreeSet;
 
 use tallyfern_wire::GroupId;
 
-use crate::backoff::spread_ms;
-use crate::timing::{CALL_BACKOFF, FIRST_CALL_MS, QUESTION_BACKOFF};
-
-/// These get a phone past three dead groups.
-const QUICK_QUESTIONS: u32 = 4;
+use crate::retries::Pause;
+use crate::timing::{CALL_RETRIES, FIRST_CALL_MS, QUESTION_RETRIES};
 
 /// Since the last quorum.
 #[derive(Default)]
 pub(crate) struct Asking {
     questions: u32,
-    next_question_ms: u64,
+    before_question: Pause,
     calls: u32,
     /// `None` until a call has been wanted.
-    next_call_ms: Option<u64>,
+    before_call: Option<Pause>,
     /// The groups whose own word, through the relay, was that they lack the chain.
     behind: BTreeSet<GroupId>,
 }
 
 impl Asking {
-    pub fn next_question_ms(&self) -> u64 {
-        self.next_question_ms
+    pub fn before_question(&self) -> Pause {
+        self.before_question
     }
 
-    /// `lot` differs between phones.
-    pub fn on_question(&mut self, now_ms: u64, lot: u8) {
+    pub fn on_question(&mut self, now_ms: u64) {
         self.questions = self.questions.saturating_add(1);
-        if let Some(slow) = self.questions.checked_sub(QUICK_QUESTIONS) {
-            self.next_question_ms = now_ms + spread_ms(QUESTION_BACKOFF.doubled_ms(slow), lot);
-        }
+        self.before_question = QUESTION_RETRIES.pause(self.questions, now_ms);
     }
 
     /// Between two calls, it asks about its first groups and its latest in turn.
@@ -47,20 +41,19 @@ impl Asking {
     }
 
     /// The first call leaves time for answers that are only late.
-    pub fn next_call_ms(&mut self, now_ms: u64, lot: u8) -> u64 {
-        *self.next_call_ms.get_or_insert(now_ms + spread_ms(FIRST_CALL_MS, lot))
+    pub fn before_call(&mut self, now_ms: u64) -> Pause {
+        *self.before_call.get_or_insert(Pause::up_to(FIRST_CALL_MS, now_ms))
     }
 
     /// The relay has said that none will come. It lets only a few such phones in at a time.
     pub fn hasten_first_call(&mut self) {
         if !self.has_called() {
-            self.next_call_ms = Some(0);
+            self.before_call = Some(Pause::default());
         }
     }
 
-    pub fn on_call(&mut self, now_ms: u64, lot: u8) {
-        let pause_ms = CALL_BACKOFF.doubled_ms(self.calls.saturating_mul(2));
-        self.next_call_ms = Some(now_ms + spread_ms(pause_ms, lot));
+    pub fn on_call(&mut self, now_ms: u64) {
+        self.before_call = Some(CALL_RETRIES.pause(self.calls.saturating_mul(2), now_ms));
         self.calls = self.calls.saturating_add(1);
     }
 

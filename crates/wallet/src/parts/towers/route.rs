@@ -3,12 +3,9 @@
 use tallyfern_wire::GroupId;
 
 use crate::invariants::{Broken, holds};
-use crate::timing::{CLAIM_PAUSE_MS, NEAR_DEADLINE_MS, ROUTE_BACKOFF};
+use crate::retries::Pause;
+use crate::timing::{NEAR_DEADLINE_MS, ROUTE_RETRIES};
 
-/// When every route has failed this often, the phone pauses between tries.
-const QUICK_FAILURES: u32 = 8;
-/// Pauses leave a claim time for at least this many more tries.
-pub(crate) const TRIES_LEFT: u64 = 256;
 const ROUTES_PER_PAIR: u32 = 4;
 /// What goes directly may have to dial first.
 pub(crate) const DIRECT_ROUND_TRIPS: u64 = 4;
@@ -65,8 +62,7 @@ pub(crate) struct Routing {
     /// send the phone to the towers of its choice (R14).
     furthest: Option<usize>,
     failures: u32,
-    /// Set once the quick tries are used up.
-    failed_ms: Option<u64>,
+    pause: Pause,
     owed_since_ms: Option<u64>,
     is_near_deadline: bool,
 }
@@ -95,10 +91,9 @@ impl Routing {
         self.is_near_deadline = claims_time_left_ms.is_some_and(|ms| ms < NEAR_DEADLINE_MS);
     }
 
-    pub fn not_before_ms(&self, claims_time_left_ms: Option<u64>) -> u64 {
-        let longest_ms = claims_time_left_ms.map_or(u64::MAX, |ms| ms / TRIES_LEFT);
-        let pause_ms = ROUTE_BACKOFF.doubled_ms(self.failures.saturating_sub(QUICK_FAILURES));
-        self.failed_ms.map_or(0, |ms| ms + pause_ms.min(longest_ms).max(CLAIM_PAUSE_MS))
+    /// Before the next upload.
+    pub fn pause(&self) -> Pause {
+        self.pause
     }
 
     /// The same way to the second group of the pair.
@@ -145,9 +140,7 @@ impl Routing {
         self.route = next.unwrap_or_default();
         if self.is_steered_by(is_upload) {
             self.failures += 1;
-            if self.failures >= QUICK_FAILURES {
-                self.failed_ms = Some(now_ms);
-            }
+            self.pause = ROUTE_RETRIES.pause(self.failures, now_ms);
         }
     }
 
@@ -155,8 +148,10 @@ impl Routing {
         // An earlier way has answered meanwhile. Two towers give a height, and may not take a claim.
         let is_overtaken =
             !is_upload && self.failures == 0 && route.is_direct() && !self.route.is_direct();
+        // Towers are back. The route stays, so a relay gains only that records go sooner.
+        self.pause = Pause::default();
         if self.is_steered_by(is_upload) && !is_overtaken {
-            (self.failures, self.failed_ms) = (0, None);
+            self.failures = 0;
             if self.allows(route) {
                 self.route = route;
             }
@@ -182,8 +177,11 @@ impl Routing {
 
     pub fn check(&self) -> Result<(), Broken> {
         holds(self.allows(self.route), "a full group sends a phone no further than the next")?;
-        let is_quick = self.failures < QUICK_FAILURES;
-        holds(!is_quick || self.failed_ms.is_none(), "a phone pauses only after many failures")
+        let is_quick = self.failures < ROUTE_RETRIES.budget();
+        holds(
+            !is_quick || self.pause == Pause::default(),
+            "a phone pauses only after many failures",
+        )
     }
 
     pub fn allows(&self, route: Route) -> bool {
@@ -194,5 +192,21 @@ impl Routing {
     /// as many questions asked, answered or failed as it likes, by hanging up.
     fn is_steered_by(&self, is_upload: bool) -> bool {
         is_upload || self.owed_since_ms.is_none()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_to_a_greetings_question_ends_a_records_pause_and_moves_no_route() {
+        let mut routing = Routing::default();
+        routing.set_owing(true, 0);
+        (0..11).for_each(|_| routing.on_failure(routing.route(), true, 0));
+        let route = routing.route();
+        assert!(routing.pause() != Pause::default());
+        routing.on_quorum(Route::default(), false);
+        assert!(routing.pause() == Pause::default() && routing.route() == route);
     }
 }

@@ -9,8 +9,9 @@ use tallyfern_wire::phone::Question;
 use crate::borrows::ConsultTowersHandler;
 use crate::parts::towers::heights::Heights;
 use crate::parts::towers::requests::Wait;
-use crate::parts::towers::route::{Route, TRIES_LEFT};
+use crate::parts::towers::route::Route;
 use crate::records::home::Home;
+use crate::retries::TRIES_LEFT;
 use crate::timing::{OWED_PATIENCE_MS, idle_silence_ms};
 
 impl ConsultTowersHandler<'_> {
@@ -110,7 +111,7 @@ impl ConsultTowersHandler<'_> {
         self.read_chain_if_unheard(is_claiming);
         self.recheck_silences();
         let is_urgent = is_upload || self.payments().offer_awaits_height();
-        let time_left_ms = errand.claim.map(|_| self.time_left_for_tries_ms());
+        let time_left_ms = errand.claim.map_or(u64::MAX, |_| self.time_left_for_tries_ms());
         let claims_left_ms = errand.claim.map(|_| self.claims().time_left_ms());
         let (is_wanted, towers) = (self.heights().wants_height(), &mut *self.towers);
         towers.routing.set_time_left(claims_left_ms);
@@ -120,8 +121,8 @@ impl ConsultTowersHandler<'_> {
         }
         let wanted_ms = if is_urgent { 0 } else { towers.height.next_question_ms(is_wanted) };
         let due_ms = match is_upload {
-            true => towers.routing.not_before_ms(time_left_ms),
-            false => towers.asking.next_question_ms().max(wanted_ms),
+            true => towers.routing.pause().ends_for_claim_ms(time_left_ms, self.context),
+            false => towers.asking.before_question().ends_ms(self.context).max(wanted_ms),
         };
         let owed_since_ms = towers.routing.owed_since_ms();
         let patience_ms = self.claims().relays_share_ms(errand).min(self.owed_patience_ms());
@@ -165,7 +166,7 @@ impl ConsultTowersHandler<'_> {
 
     /// A question that may not dial yet goes through the relay again, which leaves the route as it is.
     fn ask_in_turn(&mut self) {
-        let (now_ms, lot) = (self.context.now_ms(), self.channels.home().lot());
+        let now_ms = self.context.now_ms();
         let (order, first) = (self.heights().group_order(), self.heights().first_route());
         let towers = &mut *self.towers;
         towers.skip_answered(&order, now_ms);
@@ -173,8 +174,9 @@ impl ConsultTowersHandler<'_> {
         if route.is_direct()
             && !towers.direct.has_quorum_linked(route.group(&order), &self.directory)
         {
-            if self.effects.is_due(self.context, towers.asking.next_call_ms(now_ms, lot)) {
-                towers.asking.on_call(now_ms, lot);
+            let call_ms = towers.asking.before_call(now_ms).ends_ms(self.context);
+            if self.effects.is_due(self.context, call_ms) {
+                towers.asking.on_call(now_ms);
             } else if !towers.asking.has_called() {
                 return;
             } else {
@@ -182,7 +184,7 @@ impl ConsultTowersHandler<'_> {
                     if towers.asking.is_turn_of_first() { first } else { route.through_relay() };
             }
         }
-        towers.asking.on_question(now_ms, lot);
+        towers.asking.on_question(now_ms);
         self.ask(route);
     }
 
@@ -199,7 +201,7 @@ impl ConsultTowersHandler<'_> {
     /// A relay that talks, but passes no question on, must not hide that it has published.
     fn read_chain_if_unheard(&mut self, is_claiming: bool) {
         let (since_ms, now_ms) = (self.context.online_since_ms(), self.context.now_ms());
-        let grace_ms = if is_claiming { 0 } else { idle_silence_ms(self.channels.home().lot()) };
+        let grace_ms = if is_claiming { 0 } else { idle_silence_ms(self.context.lot()) };
         let overdue_ms = self.towers.height.overdue_ms(since_ms, grace_ms);
         if self.effects.is_due(self.context, overdue_ms) {
             self.towers.height.hear_otherwise(now_ms);
