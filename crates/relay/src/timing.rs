@@ -55,23 +55,16 @@ pub(crate) const STRANDED_GAP_MS: u64 = 125;
 pub(crate) const HOPELESS_GAP_MS: u64 = 500;
 /// How far they may run ahead of that pace.
 pub(crate) const STRANDED_BURST_MS: u64 = 1000;
-/// Such a phone is then greeted all the same, well before a cutoff that was far has come.
-pub(crate) const STRANDED_LONGEST_MS: u64 = 120_000;
-/// A start counts twice as much for each such time of overload, and half for each without. Otherwise
-/// one quiet turn would start more than a relay that is short of CPU can finish in seconds.
-pub(crate) const DOUBLING_MS: u64 = 250;
+/// Such a phone then stands in line all the same, with half of its 30 s left to go round those towers.
+pub(crate) const STRANDED_LONGEST_MS: u64 = 15_000;
 /// Overload that has lasted this long is no single stall.
-pub(crate) const STRAINED_MS: u64 = 2 * DOUBLING_MS;
+pub(crate) const STRAINED_MS: u64 = 500;
 /// For this long after such an overload, another wave may follow.
 pub(crate) const WAVE_MS: u64 = 12_000;
-/// A backlog this long keeps towers busy through a lull, and costs a wake twice as much.
-pub(crate) const AIMED_BACKLOG_MS: u64 = 300;
-/// At this one next to nothing starts. A second more, and phones dial their towers (R19).
+/// At this backlog of the towers' next to nothing starts. A second more, and phones dial them (R19).
 pub(crate) const LONGEST_BACKLOG_MS: u64 = 3000;
 /// All of a wake's work has reached its towers so long after its greeting.
 pub(crate) const WAKES_WORK_MS: u64 = 2000;
-/// The guess at what towers can take changes over so long. Any quicker, and it swings.
-pub(crate) const GUESS_MEMORY_MS: u64 = 5000;
 /// Nothing starts for this long after inputs have been queueing.
 pub(crate) const OVERLOAD_PAUSE_US: u64 = 20_000;
 /// A new leader's links to towers and relays are up by then. A greeting without them would lack the

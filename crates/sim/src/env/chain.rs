@@ -145,7 +145,8 @@ impl Env {
     pub(crate) fn chain_round_trip_ms(&self, me: Party) -> Option<u64> {
         let ways = [(me, Party::Chain), (Party::Chain, me)];
         let delay_ms: u64 = ways.iter().filter_map(|way| self.delays_ms.get(way)).sum();
-        self.reaches_chain(me).then_some(self.shape.server_rtt_ms + delay_ms)
+        let queues_ms = 2 * self.queue_ms(me, Party::Chain);
+        self.reaches_chain(me).then_some(self.shape.server_rtt_ms + delay_ms + queues_ms)
     }
 
     /// Runs `call` at the chain. The `Input::Reply` holds `(token, Option<T>)`, with `None` if the

@@ -3,6 +3,7 @@
 mod chain;
 mod dials;
 mod health;
+mod hosts;
 mod links;
 mod tap;
 
@@ -113,6 +114,7 @@ pub struct Env {
     pub(crate) delays_ms: BTreeMap<(Party, Party), u64>,
     /// Counts down at each edge of a write. At 0 the party crashes.
     pub(crate) fuses: BTreeMap<Party, u32>,
+    hosts: hosts::Hosts,
     pub(crate) links: links::Links,
     pub(crate) taps: Vec<tap::Tap>,
     pub(crate) wiretap: crate::checks::Wiretap,
@@ -145,6 +147,7 @@ impl Env {
             recovering: BTreeSet::new(),
             delays_ms: BTreeMap::new(),
             fuses: BTreeMap::new(),
+            hosts: hosts::Hosts::default(),
             links: links::Links::default(),
             taps: Vec::new(),
             wiretap: Default::default(),
@@ -275,12 +278,13 @@ impl Env {
         matches!((self.sides.get(&from), self.sides.get(&to)), (Some(a), Some(b)) if a != b)
     }
 
-    /// One way, and different each time.
+    /// Of a packet that leaves now, and different each time.
     fn latency_ms(&mut self, from: Party, to: Party) -> u64 {
         let servers = from.is_server() && to.is_server();
         let rtt_ms = if servers { self.shape.server_rtt_ms } else { self.shape.phone_rtt_ms };
         let delay_ms = self.delays_ms.get(&(from, to)).copied().unwrap_or(0);
-        rtt_ms / 2 + delay_ms + self.between(0..=self.weather.jitter_ms)
+        let queue_ms = self.hosts.pass(from, to, self.now_ms);
+        rtt_ms / 2 + delay_ms + queue_ms + self.between(0..=self.weather.jitter_ms)
     }
 
     pub(crate) fn between(&mut self, range: RangeInclusive<u64>) -> u64 {

@@ -328,11 +328,12 @@ impl ReplicaNode {
             term.relay.handle(env.now_ms() - self.started_ms, relay::Input::Overloaded);
         }
         let is_cut_off = env.chain_round_trip_ms(self.me).is_none();
+        let queues_ms = 2 * env.queue_ms(self.me, Party::Chain);
         let standing = self.machine.standing();
         let delays = relay::Delays {
             way_ms: standing.way_ms.into(),
             disks_ms: standing.disks_ms.into(),
-            chain_ms: if is_cut_off { env.now_ms() - self.chain_heard_ms } else { 0 },
+            chain_ms: if is_cut_off { env.now_ms() - self.chain_heard_ms } else { queues_ms },
         };
         term.relay.time_servers(env.now_ms() - self.started_ms, &term.gate, delays);
         let mut turn = relay::Turn::default();

@@ -4,9 +4,12 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 
+use tallyfern_net::takeover_token;
+use tallyfern_relay::{Delays, Gate, Input, Relay};
 use tallyfern_sim::{Action, Party, Shape, World};
 use tallyfern_wallet::Expiry;
-use tallyfern_wire::phone::ToPhone;
+use tallyfern_wire::phone::{Hello, ToPhone, ToRelay};
+use tallyfern_wire::{ConnectionId, codec};
 
 use crate::{closers, hold, shown};
 
@@ -129,4 +132,93 @@ fn a_phone_whose_session_breaks_keeps_its_place_once() {
         world.run_for(2000);
         assert_eq!(welcomed.borrow().contains(&PAYEES.start), is_kept);
     }
+}
+
+#[test]
+fn a_payee_whose_cutoff_is_near_passes_the_crowd() {
+    let (mut world, hurried) = (with_letters(1), PAYEES.end);
+    hold(&mut world, 0, hurried, Expiry::After(100));
+    silence_chain(&mut world);
+    let welcomed = watch_welcomes(&mut world);
+    wake_payees(&mut world);
+    let ahead = welcomed.borrow().len();
+    world.wake(hurried);
+    assert!(world.run_until(20_000, |_| welcomed.borrow().contains(&hurried)));
+    let passed = welcomed.borrow().len() - ahead - 1;
+    assert!(ahead < 10 && passed <= 1, "{ahead} were in, and {passed} more went before it");
+}
+
+/// Its driver then keeps callers off TCP, and its followers carry few of them.
+#[test]
+fn a_braked_relay_is_crowded_only_while_it_holds_many_back() {
+    let world = with_letters(1);
+    let state = world.replica_state(world.leader(0).unwrap());
+    let mut relay = Relay::load(world.relay_settings(0), &state, 0).unwrap();
+    let (mut gate, mut turns_ms) = (Gate::default(), (0..).step_by(100));
+    let mut is_crowded_after = |callers: Range<usize>, turns: usize| {
+        let mut callers = callers.map(|phone| {
+            let peer = world.env.shape.seed_of(Party::Phone(phone)).link_key().public();
+            let hello = codec::encode(&Hello { attempt: 1_000_000, ..Hello::default() });
+            Input::Accepted { connection: ConnectionId(phone as u64), peer, hello }
+        });
+        let turn = |now_ms| {
+            relay.time_servers(now_ms, &gate, Delays { chain_ms: 2700, ..Delays::default() });
+            relay.handle_all(now_ms, callers.by_ref().collect());
+            gate.pass(relay.poll(now_ms));
+            gate.on_committed(gate.last_proposal()).for_each(drop);
+            relay.is_crowded(now_ms)
+        };
+        turns_ms.by_ref().take(turns).map(turn).fold(false, |_, is_crowded| is_crowded)
+    };
+    let crowded = [(1..4, 10), (4..41, 10), (0..0, 300)].map(|it| is_crowded_after(it.0, it.1));
+    assert_eq!(crowded, [false, true, false]);
+}
+
+/// An idle payer would find the next leader only at its next ping, and might then wait in line.
+#[test]
+fn a_new_leader_summons_a_payer_that_may_not_have_heard_its_outcome() {
+    for is_lost in [true, false] {
+        let mut world = with_letters(1);
+        let token = Rc::new(RefCell::new([0; 7]));
+        let seen = token.clone();
+        world.tap(move |frame, env| {
+            if frame.is_hello && frame.from == Party::Phone(0) {
+                let key = env.shape.seed_of(frame.from).link_key().public();
+                seen.replace(takeover_token(&key, &frame.bytes));
+            }
+            Action::Pass
+        });
+        world.wake(0);
+        world.run_for(2000);
+        // On a busy relay this word comes a minute later, and a minute's payers would be a crowd.
+        world.rewrite((Party::Phone(0), world.leader(0).unwrap()), |all: &mut Vec<ToRelay>| {
+            all.retain(|it| !matches!(it, ToRelay::OutcomeStored(_)))
+        });
+        world.tap(move |frame, _| {
+            let is_payers = [frame.from, frame.to].contains(&Party::Phone(0));
+            if is_lost && is_payers { Action::Drop } else { Action::Pass }
+        });
+        world.wake(PAYEES.start);
+        assert!(world.run_until(5000, |it| shown!(it, PAYEES.start, Received) == 1));
+        world.run_for(if is_lost { 0 } else { 5000 });
+        assert_eq!(shown!(world, 0, Delivered), usize::from(!is_lost));
+        let state = world.replica_state(world.leader(0).unwrap());
+        let mut heir = Relay::load(world.relay_settings(0), &state, 0).unwrap();
+        assert_eq!(Gate::default().pass(heir.poll(0)).summons.contains(&token.borrow()), is_lost);
+    }
+}
+
+#[test]
+fn a_phone_that_waits_with_no_business_moves_up_once_its_user_pays() {
+    let (mut world, payer) = (with_letters(1), PAYEES.end);
+    silence_chain(&mut world);
+    let welcomed = watch_welcomes(&mut world);
+    for phone in [1, 2, 3, payer] {
+        world.wake(phone);
+        world.run_for(50);
+    }
+    wake_payees(&mut world);
+    assert!(!welcomed.borrow().contains(&payer));
+    world.pay(payer, 0, 100, DAY).unwrap();
+    assert!(world.run_until(2000, |_| welcomed.borrow().contains(&payer)));
 }

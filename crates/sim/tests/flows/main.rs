@@ -53,6 +53,7 @@ mod stall;
 mod steps;
 mod summons;
 mod takeovers;
+mod tight_hosts;
 mod trickles;
 mod waiting_phones;
 mod waits;

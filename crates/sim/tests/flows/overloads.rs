@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use tallyfern_relay::{Gate, Input, Output, Relay};
+use tallyfern_relay::{Delays, Gate, Input, Output, Relay};
 use tallyfern_sim::{Action, Death, Party, Shape, World};
 use tallyfern_wallet::Expiry;
 use tallyfern_wire::crypto::Secret;
@@ -260,6 +260,7 @@ fn payees_greeted(are_turns_slow: bool) -> usize {
         if are_turns_slow {
             relay.handle(now_ms, Input::SlowTurn);
         }
+        relay.time_servers(now_ms, &gate, Delays::default());
         // The payees come once the rate is at its lowest.
         for (payee, link) in waiting.iter_mut().filter(|it| now_ms >= 3000 && it.1.is_none()) {
             dials += 1;

@@ -2,6 +2,7 @@
 
 use super::brake::Brake;
 use super::lateness::{Delays, Lateness};
+use super::load::Load;
 
 const STEP_MS: u64 = 5;
 const CALLERS: u64 = 1000 / STEP_MS;
@@ -73,10 +74,10 @@ impl Bench {
         let chain_ms = self.last_read_ms.max(now_ms.saturating_sub(self.read.0));
         let delays = Delays { way_ms: 0, disks_ms: weather.disks_ms, chain_ms };
         let level = self.lateness.look(now_ms - self.commit.0, delays, now_ms);
-        self.brake.look(level, self.in_line > 1, now_ms);
+        self.brake.look(level, &Load::default(), self.in_line > 1, now_ms);
         let before = self.in_line;
         while self.in_line > 0 && self.brake.free_at_us() <= now_ms * 1000 {
-            self.brake.charge(now_ms);
+            self.brake.charge(0, now_ms);
             self.in_line -= 1;
         }
         self.longest_line = self.longest_line.max(self.in_line);
@@ -180,4 +181,27 @@ fn the_first_sign_of_a_queue_lowers_the_rate() {
     let free = bench.brake.rate().unwrap();
     bench.run(1, Weather { commit_ms: (100, 10), ..FAIR });
     assert!(bench.brake.rate().unwrap() < free * 9 / 10);
+}
+
+#[test]
+fn a_queue_that_easing_does_not_end_holds_nobody_for_long() {
+    let mut bench = Bench::warm();
+    bench.run(2, Weather { commit_ms: NEVER, ..FAIR });
+    bench.run(25, Weather { commit_ms: (100, 10), ..FAIR });
+    assert!(bench.in_line == 0 && bench.longest_wait_s() < 6, "{}", bench.longest_wait_s());
+}
+
+#[test]
+fn a_moments_stall_leaves_the_rate_as_it_was() {
+    let mut bench = Bench::warm();
+    (0..800 / STEP_MS).for_each(|_| _ = bench.step(Weather { commit_ms: NEVER, ..FAIR }));
+    assert!(bench.brake.on_since_ms().is_some() && bench.run(1, FAIR) >= CALLERS * 9 / 10);
+}
+
+#[test]
+fn a_new_leader_is_braked_at_the_rate_that_it_has_had() {
+    let mut bench = Bench::default();
+    bench.run(1, FAIR);
+    bench.brake.put_on(bench.now_ms);
+    assert!(u64::from(bench.brake.rate().unwrap()) >= CALLERS * 9 / 10);
 }

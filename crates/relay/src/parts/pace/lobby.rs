@@ -64,6 +64,10 @@ fn turn_away(connection: ConnectionId, effects: &mut Effects) {
 }
 
 impl Lobby {
+    pub fn count(&self) -> usize {
+        self.callers.len()
+    }
+
     pub fn has_call_of(&self, phone: &PhoneId) -> bool {
         self.waits.get(phone).is_some_and(|wait| wait.call.is_some())
     }

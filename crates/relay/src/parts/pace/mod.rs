@@ -1,17 +1,18 @@
 //! Admission control: starting work no faster than it can be finished, and telling phones to wait.
 //!
 //! What has begun never waits here, so its messages stay quick under any load. A wake waits once, for
-//! its greeting: what it then starts is charged to the rate, and so delays later wakes instead.
+//! its greeting: what it then starts is charged to the brake, and so delays later wakes instead.
 
 mod brake;
 #[cfg(test)]
 mod brake_tests;
 mod delay;
-mod intake;
 mod lateness;
 mod line;
+mod load;
+#[cfg(test)]
+mod load_tests;
 mod lobby;
-mod rate;
 mod stranded;
 
 use std::collections::BTreeMap;
@@ -21,25 +22,28 @@ use tallyfern_wire::{ConnectionId, Height, PhoneId};
 
 use self::brake::Brake;
 use self::delay::Delay;
-use self::intake::Intake;
 pub use self::lateness::Delays;
 use self::lateness::Lateness;
 use self::line::{Arrival, FAR, Line, Place, place};
 pub(crate) use self::line::{BEGUN, IDLE, LAST};
+use self::load::Load;
 pub(crate) use self::lobby::Call;
 use self::lobby::Lobby;
-use self::rate::Rate;
 use self::stranded::Stranded;
 use crate::config::Settings;
 use crate::effects::{Effects, Timer};
 use crate::timing::{
-    BRAKED_WAKE_MS, BUSY_COMMIT_MS, NEAR_CUTOFF_BLOCKS, SHORT_WAIT_MS, TAKEOVER_PAUSE_US, WAKE_MS,
+    BRAKED_WAKE_MS, BUSY_COMMIT_MS, NEAR_CUTOFF_BLOCKS, OVERLOAD_PAUSE_US, SHORT_WAIT_MS,
+    TAKEOVER_PAUSE_US, WAKE_MS,
 };
 
 /// A turn ends after proposing states with this many locks, which bounds its time and its batch.
 const TURN_LOCKS: usize = 16_384;
 /// A state with no locks counts as this many.
 const STATE_LOCKS: usize = 64;
+/// So many that the brake holds back are a crowd, and stay one for this long. Fewer leave the network
+/// room for copies, TCP and detours, which a phone with a bad path needs.
+const CROWD: (usize, u64) = (16, 5000);
 
 #[derive(Default)]
 pub(crate) struct Pace {
@@ -53,10 +57,12 @@ pub(crate) struct Pace {
     lobby: Lobby,
     /// The one that has just left the head of the line.
     called: Option<Place>,
-    rate: Rate,
-    intake: Intake,
+    load: Load,
     lateness: Lateness,
     brake: Brake,
+    /// As the log last had it.
+    was_braked: bool,
+    crowded_until_ms: u64,
     stranded: Stranded,
     /// A new leader's pause ends.
     ready_at_us: u64,
@@ -75,31 +81,33 @@ struct Wake {
 
 impl Pace {
     pub fn on_overload(&mut self, now_ms: u64) {
-        self.rate.on_overload(now_ms);
+        self.load.on_overload();
+        self.brake.pause_until(now_ms * 1000 + OVERLOAD_PAUSE_US);
     }
 
     pub fn on_slow_turn(&mut self) {
-        self.rate.on_slow_turn();
+        self.load.on_slow_turn();
     }
 
     /// How long most towers keep this relay's frames waiting.
-    pub fn set_backlog(&mut self, backlog_ms: u64, now_ms: u64) {
-        self.intake.set_backlog(backlog_ms, now_ms);
+    pub fn set_backlog(&mut self, backlog_ms: u64) {
+        self.load.set_backlog(backlog_ms);
     }
 
     /// The next commit has been awaited for `awaited_ms`.
     pub fn on_delays(&mut self, awaited_ms: u64, delays: Delays, now_ms: u64) {
         let level = self.lateness.look(awaited_ms, delays, now_ms);
-        let was_braked = self.is_braked();
-        self.brake.look(level, self.line.first().is_some(), now_ms);
+        self.brake.look(level, &self.load, self.line.first().is_some(), now_ms);
+        if self.is_braked() && self.lobby.count() + self.sessions.len() >= CROWD.0 {
+            self.crowded_until_ms = now_ms + CROWD.1;
+        }
         if let Some(rate) = self.brake.rate() {
             let commit_ms = self.delay_ms();
             tracing::trace!(?level, rate, commit_ms, awaited_ms, ?delays, "the brake is on");
         }
-        match (was_braked, self.is_braked()) {
-            (false, true) => {
-                tracing::info!("commits or the chain are late, so phones wait in line")
-            }
+        let is_braked = self.is_braked();
+        match (std::mem::replace(&mut self.was_braked, is_braked), is_braked) {
+            (false, true) => tracing::info!("servers are late or busy, so phones wait in line"),
             (true, false) => tracing::info!("phones are let in freely again"),
             _ => {}
         }
@@ -111,23 +119,24 @@ impl Pace {
 
     pub fn expect_crowd(&mut self, now_ms: u64) {
         self.brake.put_on(now_ms);
+        self.crowded_until_ms = now_ms + CROWD.1;
     }
 
-    pub fn is_braked(&self) -> bool {
+    pub fn is_crowded(&self, now_ms: u64) -> bool {
+        now_ms < self.crowded_until_ms
+    }
+
+    fn is_braked(&self) -> bool {
         self.brake.on_since_ms().is_some()
     }
 
-    fn paced_until_us(&self) -> u64 {
-        self.intake.free_at_us().max(self.brake.free_at_us())
-    }
-
     fn is_free(&self, now_ms: u64) -> bool {
-        self.rate.is_free(now_ms) && self.paced_until_us() <= now_ms * 1000
+        !self.load.is_overloaded() && self.brake.free_at_us() <= now_ms * 1000
     }
 
     pub fn on_ready(&mut self, now_ms: u64) {
         self.ready_at_us = now_ms * 1000 + TAKEOVER_PAUSE_US;
-        self.rate.pause_until(self.ready_at_us);
+        self.brake.pause_until(self.ready_at_us);
     }
 
     pub fn has_led_for(&self, ms: u64, now_ms: u64) -> bool {
@@ -163,7 +172,7 @@ impl Pace {
     }
 
     pub fn was_strained(&self, now_ms: u64) -> bool {
-        self.rate.was_strained(now_ms)
+        self.load.was_strained(now_ms)
     }
 
     pub fn has_slow_commits(&self) -> bool {
@@ -172,10 +181,15 @@ impl Pace {
 
     /// Whether its answers may come so late that a phone or a peer would take it for dead.
     pub fn is_busy(&self, now_ms: u64) -> bool {
+        self.greets_late(now_ms) || self.is_braked()
+    }
+
+    /// If so, callers are told at once to wait. That ends their dials, and with them their tries by TCP.
+    fn greets_late(&self, now_ms: u64) -> bool {
         self.was_strained(now_ms)
             || self.has_slow_commits()
-            || self.intake.has_backlog()
-            || self.is_braked()
+            || self.load.has_backlog()
+            || self.is_crowded(now_ms)
     }
 
     pub fn count_proposal(&mut self, locks: usize) {
@@ -187,12 +201,12 @@ impl Pace {
         let own = place(self.rank(deadline), (now_ms, u64::MAX), ConnectionId(0));
         self.line.would_lead(own, now_ms)
             && self.is_free(now_ms)
-            && !self.is_busy(now_ms)
+            && !self.greets_late(now_ms)
             && !self.lobby.has_call_of(phone)
     }
 
     pub fn enter_lobby(&mut self, phone: PhoneId, call: Call, now_ms: u64, effects: &mut Effects) {
-        let tell_at_ms = if self.is_busy(now_ms) { now_ms } else { now_ms + SHORT_WAIT_MS };
+        let tell_at_ms = if self.greets_late(now_ms) { now_ms } else { now_ms + SHORT_WAIT_MS };
         let call = Call { deadline: self.rank(call.deadline), ..call };
         self.lobby.enter((phone, call), (now_ms, tell_at_ms), &mut self.line, effects);
         self.lobby.tend(now_ms, effects);
@@ -291,7 +305,7 @@ impl Pace {
         let arrival = arrival.unwrap_or_else(|| self.line.next_arrival(now_ms));
         let own = place(deadline, arrival, connection);
         let has_time = match woke {
-            Some(_) => !self.rate.is_overloaded(),
+            Some(_) => !self.load.is_overloaded(),
             None => self.is_free(now_ms),
         };
         if self.called.is_some_and(|(called, ..)| own.0 <= called)
@@ -312,20 +326,17 @@ impl Pace {
     /// Ends the turn's count. Tells whether the line waits for nothing but the next turn.
     pub fn rest(&mut self, now_ms: u64, effects: &mut Effects) -> bool {
         self.turn_locks = 0;
-        self.rate.end_turn(now_ms);
+        self.load.end_turn(now_ms);
         self.plan_look_aside(now_ms, effects);
         self.lobby.tend(now_ms, effects);
         self.line.first().is_some_and(|(deadline, ..)| {
-            let free_at_us = self.rate.free_at_us().max(self.paced_until_us());
-            let at_us = if deadline == BEGUN { self.ready_at_us } else { free_at_us };
+            let at_us = if deadline == BEGUN { self.ready_at_us } else { self.brake.free_at_us() };
             effects.is_due(at_us.div_ceil(1000), Timer::Line)
         })
     }
 
     fn charge(&mut self, payments: usize, now_ms: u64) {
         self.line.count_start();
-        self.rate.charge(payments, now_ms);
-        self.intake.charge(now_ms);
-        self.brake.charge(now_ms);
+        self.brake.charge(payments, now_ms);
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Once greeted, each dials eight towers, which costs those more than several wakes. When a site is lost
 //! and one more machine stalls, that can be a third of all phones. So they wait, and a few go in at a time.
+//! An outage that outlasts their wait is no stall, and they may well reach towers that the relay does not.
 
 use std::collections::BTreeMap;
 
@@ -14,18 +15,10 @@ use crate::timing::{HOPELESS_GAP_MS, STRANDED_BURST_MS, STRANDED_GAP_MS, STRANDE
 
 /// More that return at once would jam a network that has little room, on top of the usual wakes.
 const UNBRAKED_RETURNS: usize = 16;
-/// Commits that take this long are the first sign of a queue, and halve the turns at each look.
-const QUEUED_COMMIT_MS: u64 = 120;
-/// An outage that outlasts this is no stall, and phones may well reach towers that the relay does not.
-const STALL_MS: u64 = 8000;
-/// From then on each look adds this to the turns of a second, which is 4 in each second (promise 3).
-const TURNS_GROWTH: f64 = 0.5;
 
 #[derive(Default)]
 pub(super) struct Stranded {
     looked_at_ms: u64,
-    /// Each second, for those whose towers are still out.
-    more_turns: f64,
     free_at_ms: u64,
 }
 
@@ -35,26 +28,13 @@ impl Stranded {
     }
 
     fn take_turn(&mut self, prospect: Prospect, now_ms: u64) -> bool {
-        if self.free_at_ms + STALL_MS < now_ms {
-            self.more_turns = 0.0;
-        }
         let has_turn = self.free_at_ms <= now_ms + STRANDED_BURST_MS;
         if has_turn {
             let gap_ms =
                 if prospect == Prospect::Further { STRANDED_GAP_MS } else { HOPELESS_GAP_MS };
-            let gap_ms = 1000.0 / (1000.0 / gap_ms as f64 + self.more_turns);
-            self.free_at_ms = self.free_at_ms.max(now_ms) + gap_ms as u64;
+            self.free_at_ms = self.free_at_ms.max(now_ms) + gap_ms;
         }
         has_turn
-    }
-
-    /// `waited_ms` is the longest wait of those that this look has left with no towers.
-    fn adapt_turns(&mut self, waited_ms: Option<u64>, commit_ms: u64) {
-        if commit_ms >= QUEUED_COMMIT_MS {
-            self.more_turns /= 2.0;
-        } else if waited_ms.is_some_and(|ms| ms >= STALL_MS || self.more_turns >= TURNS_GROWTH) {
-            self.more_turns += TURNS_GROWTH;
-        }
     }
 }
 
@@ -83,7 +63,6 @@ impl Pace {
         }
         let (mut judged, mut back) = (BTreeMap::new(), Vec::new());
         self.stranded.looked_at_ms = now_ms;
-        let mut waited_ms = None;
         for (since_ms, connection, need) in self.lobby.aside() {
             let prospect = *judged.entry(need).or_insert_with(|| prospect_of(need));
             if since_ms + STRANDED_LONGEST_MS <= now_ms {
@@ -92,11 +71,8 @@ impl Pace {
                 back.push((connection, Some(need)));
             } else if self.stranded.take_turn(prospect, now_ms) {
                 back.push((connection, None));
-            } else {
-                waited_ms.get_or_insert(now_ms.saturating_sub(since_ms));
             }
         }
-        self.stranded.adapt_turns(waited_ms, self.delay.peak_ms());
         if back.len() > UNBRAKED_RETURNS {
             self.brake.put_on(now_ms);
         }
