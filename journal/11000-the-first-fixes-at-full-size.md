@@ -36,7 +36,7 @@ The limits are counted as in 9460.
 - **They waited in the line of a new leader.** All but eight of the missed payments were at relay 0, which has the busiest merchant. Relays 0, 12 and 30 went to a host that then led six, and whose cores were 92% busy. Relay 25 went to one that was soon slowed. Each began braked, and stayed near its floor of 35 starts a second from 71 to 113 s, so from before any host was slow.
   An old leader on the same host paid 200 a second with a line of one second. Their phones online grew by 60 to 100 a second while they saved 5 to 12 payments of the 75 that were offered. So idle phones that dialled again seem to have taken most starts.
 - **The hosts led four to six relays after the loss,** where five were planned. Two leaders were away before it, and three elections went to a replica out of turn.
-- **The brake came on about 45 times after 135 s.** The busiest merchant waited up to 13 s behind it, which alone is the p99 from 115 to 190 s.
+- **The brake came on about 45 times after 135 s,** in calm. The p99 from 115 to 190 s is the busiest merchant, who still waited up to 13 s until 122 s.
 - **In calm,** merchants have about 40% of the slowest 1%. Fourteen leaders moved as their machines were short of CPU.
 
 So the machines are busy in the storm on two sites, and wait in the rest of the run. The line comes first, then even leaders, and then fewer packets, as the kernel and the tunnels take a third of the cores.
