@@ -230,6 +230,9 @@ by their words, so one that has several subjects stands under only one of them.
 - [10407](10407-a-short-wake-ate-the-time-to-collect.md) A payer's short wake ate the payee's time to collect
 - [10500](10500-a-notice-says-what-has-passed.md) A notice says what has passed
 - [10505](10505-a-proposal-outlived-a-suspension.md) A proposal outlived its payer's suspension
+- [11201](11201-offers-go-first.md) Offers go first
+- [11800](11800-a-payee-was-paid-twice-after-abandon.md) A payee was paid twice after `abandon`
+- [11801](11801-a-close-ended-over-a-lock-that-could-be-claimed.md) A close ended over a lock that could still be claimed
 
 ## Closes and the chain
 
@@ -479,6 +482,10 @@ by their words, so one that has several subjects stands under only one of them.
 - [10408](10408-a-busy-channel-filled-its-quota.md) A busy channel filled its quota at the towers
 - [10700](10700-a-revocation-that-no-page-followed.md) A revocation that no page followed
 - [10703](10703-a-new-tower-got-sleepers-expelled.md) A new tower got sleeping phones expelled
+- [11200](11200-a-greeting-that-waits-for-busy-towers.md) A greeting that waits for busy towers
+- [11602](11602-one-brake-for-all-load.md) One brake for all load
+- [11802](11802-three-more-seeds.md) Three more seeds: a payment to oneself, late signatures, and a false alarm
+- [11803](11803-a-bulletin-had-no-room-of-its-own.md) A bulletin had no room of its own
 
 ## Restores and diaries
 
@@ -671,6 +678,9 @@ by their words, so one that has several subjects stands under only one of them.
 - [10405](10405-a-large-backup-never-arrived.md) A large backup never arrived
 - [10508](10508-customers-of-an-ended-relay-got-no-pass.md) The customers of an ended relay got no pass
 - [10605](10605-a-token-spent-its-limit-again-after-a-restore.md) A token spent its limit again after a restore
+- [11001](11001-a-deposit-stopped-at-512-coins.md) A deposit stopped at 512 coins
+- [11600](11600-an-outcome-that-died-with-its-leader.md) An outcome that died with its leader
+- [11804](11804-ways-out-of-a-full-diary.md) Ways out of a full diary
 
 ## Wallets and apps
 
@@ -825,6 +835,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [10012](10012-a-polled-daemon-stood-still.md) A daemon that was polled stood still
 - [10013](10013-a-restored-traders-pass.md) A restored trader's pass
 - [10014](10014-a-rounded-reading-was-a-reboot.md) A rounded reading of the boot clock was a reboot
+- [10204](10204-a-float-for-open-notes.md) A float for open notes
 - [10207](10207-a-retired-peers-notes-lost-their-coins.md) A retired peer's notes lost their coins
 - [10402](10402-notes-accepted-twice.md) A restored trader accepted the same notes twice
 - [10403](10403-a-missed-ticket-accepted-again.md) A missed ticket was accepted again
@@ -945,6 +956,8 @@ by their words, so one that has several subjects stands under only one of them.
 - [10200](10200-a-check-that-what-is-saved-fits-the-coins.md) A check that what is saved fits the coins
 - [10201](10201-credit-between-relays.md) Credit between relays
 - [10203](10203-a-retired-relay-ran-out-of-fees.md) A retired relay ran out of fees
+- [10205](10205-payments-that-follow-a-payee.md) Payments that follow a payee
+- [10206](10206-two-ways-to-strand-a-covered-payment.md) Two ways to strand a covered payment
 - [10502](10502-a-limit-froze-a-wallets-own-money.md) A limit froze a wallet's own money
 - [10702](10702-an-abandoned-relay-kept-its-locks.md) An abandoned relay kept its trunk locks
 
@@ -1083,6 +1096,9 @@ by their words, so one that has several subjects stands under only one of them.
 - [10101](10101-a-brake-in-place-of-the-door.md) A brake in place of the door
 - [10509](10509-a-days-limit-lasted-six-hours.md) A day's limit lasted six hours
 - [10603](10603-a-job-stored-other-callers-payments.md) A job stored other callers' payments before their charges
+- [11202](11202-pieces-to-every-replica.md) Pieces to every replica
+- [11501](11501-who-wins-an-election.md) Who wins an election, and what a new leader costs
+- [11603](11603-the-brake-held-new-leaders-down.md) The brake held new leaders down
 
 ## Links
 
@@ -1147,6 +1163,9 @@ by their words, so one that has several subjects stands under only one of them.
 - [9581](9581-what-a-phones-datagrams-are.md) What a phone's datagrams are
 - [10100](10100-the-jam-on-one-machine.md) The jam on one machine
 - [10102](10102-what-waiting-costs.md) What waiting costs
+- [11002](11002-fewer-packets-at-full-size.md) Fewer packets and a fairer line, at full size
+- [11601](11601-a-brake-that-held-nobody-back.md) A brake that held nobody back locked phones out
+- [11604](11604-one-policy-for-dials.md) One policy for a phone's dials
 
 ## Speed and load
 
@@ -1205,6 +1224,8 @@ by their words, so one that has several subjects stands under only one of them.
 - [9660](9660-the-takeover-and-the-brake-at-full-size.md) The takeover and the towers' brake at full size
 - [9662](9662-the-final-check.md) The final check of 0.9.0
 - [10016](10016-what-the-first-fixes-cost-the-storm.md) What the first fixes cost the storm
+- [11000](11000-the-first-fixes-at-full-size.md) The first fixes at full size
+- [11605](11605-the-overloaded-part-was-no-worse.md) The overloaded part was no worse
 
 ## Operating
 
@@ -1264,6 +1285,8 @@ by their words, so one that has several subjects stands under only one of them.
 - [9161](9161-a-directory-that-changes-live.md) A directory that changes while the nodes run
 - [9421](9421-where-new-phones-go.md) Where new phones go, and a payer that never left
 - [10800](10800-tests-of-the-open-bugs.md) Tests of the bugs that stay open
+- [11500](11500-a-slow-host-and-the-chain.md) A slow host and the chain
+- [11502](11502-towers-sat-on-three-sets-of-hosts.md) Towers sat on three sets of hosts
 
 ## Upgrades and formats
 
@@ -1339,7 +1362,6 @@ by their words, so one that has several subjects stands under only one of them.
 - [6008](6008-the-fuzzer-stopped-at-an-empty-field.md) The fuzzer stopped at an empty field
 - [6703](6703-stricter-judges.md) Stricter judges
 - [9635](9635-one-audit-and-one-judge.md) One audit and one judge
-- [10290](10290-floats-wait-for-a-tester.md) Floats wait for a tester
 
 ## Code and docs
 
