@@ -6,6 +6,7 @@ use std::future::pending;
 use std::io::ErrorKind;
 use std::iter::zip;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -82,8 +83,14 @@ pub async fn with_tokens_left(
     tokio::select! {
         biased;
         () = carried => {}
-        _ = Box::pin(stand_by(switchboard, outbox, token, others)), if needs_tokens => {}
+        _ = apart(stand_by(switchboard, outbox, token, others)), if needs_tokens => {}
     }
+}
+
+/// `work` is polled only when it has been woken itself, and not for each packet of its task's link.
+fn apart<T>(work: impl Future<Output = T>) -> impl Future<Output = T> {
+    let mut one = FuturesUnordered::from_iter([work]);
+    async move { one.next().await.expect("there is one") }
 }
 
 /// A dial goes on if it has frames to flush, or if the peer must not see it end.
@@ -109,6 +116,9 @@ pub async fn keep_dialling(switchboard: Switchboard, link: LinkId, dial: Dial) {
             },
         };
         let Some(Answered { place, way, mut session }) = answered else { return };
+        if way.is_direct() && dial.limits.keep_alive.is_some() {
+            session.try_shortcut(&switchboard).await;
+        }
         let Some(connection) = switchboard.register_on_link(link, dial.limits, way) else { return };
         if std::mem::replace(&mut last_way, way) != way {
             tracing::warn!(addresses = ?dial.addresses, "this server is now reached {way}");
@@ -127,7 +137,7 @@ pub async fn keep_dialling(switchboard: Switchboard, link: LinkId, dial: Dial) {
         tokio::select! {
             biased;
             () = with_tokens_left(&connection.switchboard, &connection.outbox, Box::new(dial.clone()), place, carried) => {}
-            () = reroute => {}
+            () = apart(reroute) => {}
         }
         // Its successor holds the dial until it can answer.
         let is_taken_over =
@@ -240,6 +250,7 @@ pub async fn ask_all<T>(
     let began = Instant::now();
     let detour_after = question.detour_after.filter(|_| dial.addresses.len() > 1);
     let (persistence, has_failure) = (question.persistence, &watch::Sender::new(false));
+    let has_wanted_detour = &Vec::from_iter(dial.addresses.iter().map(|_| AtomicBool::new(false)));
     let attempt = |index: usize, turn: Turn| async move {
         match (turn, persistence.head_start(index)) {
             (Turn::First, Duration::ZERO) | (Turn::Last, _) => {}
@@ -250,14 +261,18 @@ pub async fn ask_all<T>(
                 sleep(persistence.pause(failures, began.elapsed())).await;
             }
         }
-        let wants_detour =
-            turn == Turn::Last || detour_after.is_some_and(|it| began.elapsed() >= it);
+        // A connection may take seconds, so this is decided as it stands.
+        let wants_detour = || {
+            let is_due = detour_after.is_some_and(|it| began.elapsed() >= it);
+            has_wanted_detour[index].store(is_due, Relaxed);
+            is_due || turn == Turn::Last
+        };
         (index, turn, ask(dial, index, question, wants_detour, switchboard).await)
     };
     let mut attempts: FuturesUnordered<_> =
         (0..dial.addresses.len()).map(|index| attempt(index, Turn::First)).collect();
     let mut failures = vec![None; dial.addresses.len()];
-    let mut has_last_turn = detour_after.is_some_and(|it| !it.is_zero());
+    let mut has_last_turn = detour_after.is_some();
     let race = async {
         while failures.contains(&None) {
             let (index, turn, answer) = attempts.next().await?;
@@ -274,7 +289,9 @@ pub async fn ask_all<T>(
             if !failures.contains(&None) && std::mem::take(&mut has_last_turn) {
                 attempts.clear();
                 for (index, failure) in failures.iter_mut().enumerate() {
-                    if failure.take_if(|it| *it == CloseCause::NotAccepting).is_some() {
+                    let may_carry = !has_wanted_detour[index].load(Relaxed);
+                    if failure.take_if(|it| may_carry && *it == CloseCause::NotAccepting).is_some()
+                    {
                         attempts.push(attempt(index, Turn::Last));
                     }
                 }
@@ -310,7 +327,7 @@ async fn ask(
     dial: &Dial,
     place: usize,
     question: &Question,
-    wants_detour: bool,
+    wants_detour: impl FnOnce() -> bool,
     switchboard: &Switchboard,
 ) -> Result<(Socket, BytesMut), CloseCause> {
     let exchange = async {
@@ -328,7 +345,7 @@ async fn ask(
                 socket?
             }
         };
-        let mut opening = if wants_detour { Opening::Detour.start() } else { Vec::new() };
+        let mut opening = if wants_detour() { Opening::Detour.start() } else { Vec::new() };
         opening.extend(&question.opening);
         socket.writer.write(&opening).await?;
         let message = socket.reader.read_opening(question.answer).await?;
