@@ -24,7 +24,7 @@ It costs one more read for a mailbox's first letter. A payee whose letter comes 
 | --- | --- | --- |
 | After the upgrade, one sleeper's payment stopped a relay's new payments | Room that 0.9.0 had counted on counted as lacking | The payees are listed while the letters are added up. A tight relay then counts their room, 2,000 in a block |
 | A lapsed purse of 800,000 kept 1,400,000 | The largest purse was one figure that only rose | Each bound note has the size that its purse had with it, and the index has those by class. No sale is larger than its latest note says |
-| Forty payments of 50 kept 140,000 | A fee for each payment | The index counts mailboxes |
+| Forty payments of 50 kept 140,000 | A fee for each payment | A mailbox of 16 letters or more keeps one. Counting every mailbox took a payment past its bound of 60 written rows |
 
 A table of purses would have needed a row for each, in memory. Notes of 0.9.0 have no size, and keep a cap for the largest note, as they did.
 

@@ -30,7 +30,7 @@ Counting room for every letter would have cost a write for each, and put every p
 | Three payments of 6,000,000 into a room of 8,000,000 | One | Not tested | One |
 | Paid at once into a room, by a peer | 5,000,000, at an emptied relay | 1,000,000, at one with 2,500,000 | 5,000,000, at one with 1,000,000 |
 | Saved by each of two peers while a relay is down | 1,000,000 | 400,000 | 900,000 |
-| The largest payment while a relay is down | 200,000 | 150,000 | 200,000 |
+| The largest payment while a relay is down | 200,000 | 150,000 | 150,000 (entry 11702) |
 | Held against a room, beside another's 30,000 | 4,000,000 | 2,000,000 | 4,000,000 |
 | A second peer's letter beside one of 1,700,000 | 1,700,000 | 400,000 | As with the credit |
 

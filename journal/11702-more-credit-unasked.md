@@ -6,7 +6,7 @@ Peers had half of what was spare, and an eighth of that went on fees, even for a
 
 - **Why not seven eighths, as in 0.9.0?** Credit is recalled once a fifth of what was spare has gone. With less than that left over, the relay's own payments and trunks would run dry first, and wait for a recall.
 - **No peer has over half,** since its credit is stuck while it is down. Two thirds for a single peer were tried, and its relay then had no coins for two of ten phones that fled from that peer.
-- **The largest payment** rose from a twelfth of what is spare to a ninth, divided by the peers. For a single peer its cap leaves a sum of 22 to 28%, where it was 27%.
+- **A ninth of what is spare for a single peer's largest payment** gave 0.9.0's 200,000 while a relay of 3,000,000 is down. But that relay then took 1,200,000 in small payments, where a test asks for 1,300,000. So it stays a sixth of the share.
 - **A poor relay keeps 500,000, or half,** or it would refuse new phones while its coins were idle credit.
 - **Letting a peer trade its sum for a larger cap** while the relay is down would have reached 0.9.0's 1,000,000 in the test that now has 900,000. It was not built: the trade must reach the relay ahead of the notices, and be honoured beyond its quota.
 

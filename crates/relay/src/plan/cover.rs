@@ -30,8 +30,8 @@ const OWN_PART: Amount = 4;
 const PEERS_PART: Amount = 2;
 /// A poor relay keeps up to half, for a few new phones and trunks.
 const LEAST_OWN: Amount = 500_000;
-/// All peers' largest payments add up to this part of what is spare. Their caps take twice that.
-const LARGEST_PART: Amount = 9;
+/// The largest payment is this part of a peer's share, so its cap takes a third.
+const LARGEST_PART: Amount = 6;
 /// At most this part of a share is for the fees of top-ups.
 const FEES_PART: Amount = 8;
 /// Any wallet that has left can have itself paid a unit, so at most this part of the coins is kept
@@ -208,7 +208,7 @@ impl Cover {
         let top_ups = (all / FEES_PART / USUAL_TOP_UP_FEE).min(self.phones);
         let count = if top_ups == self.phones { ANY_COUNT } else { top_ups / peers };
         let for_fees = top_ups * USUAL_TOP_UP_FEE / peers;
-        let largest = (spare / LARGEST_PART / peers).min(most);
+        let largest = (share / LARGEST_PART).min(most);
         let for_cap = cap(saved.with(Credit::payment(largest))).saturating_sub(cap(saved));
         match (share - for_fees).saturating_sub(for_cap) {
             sum if sum == 0 || count == 0 => Credit::NONE,

@@ -51,9 +51,7 @@ impl MailIndex {
 
     pub fn set(&mut self, mail: &Mail, is_in: bool) {
         self.set_letter(mail, is_in);
-        if self.by_payee.count(&mail.payee) > usize::from(is_in) {
-            self.owed.count_later(is_in);
-        }
+        self.owed.count_later(self.by_payee.count(&mail.payee) + usize::from(!is_in), is_in);
     }
 
     fn set_letter(&mut self, mail: &Mail, is_in: bool) {

@@ -10,7 +10,6 @@ mod record;
 mod refunded;
 mod totals;
 
-use std::collections::BTreeSet;
 use std::ops::RangeBounds;
 
 use tallyfern_admin::Tally;
@@ -345,8 +344,7 @@ impl Mailboxes {
                 "a revealed letter has let its hold go",
             )
         })?;
-        let payees = BTreeSet::from_iter(letters.iter().map(|&(payee, ..)| payee));
-        self.index.owed().check(owed, letters.len() - payees.len())?;
+        self.index.owed().check(owed, letters.iter().map(|it| it.0).collect())?;
         self.grants.check()?;
         self.index.check(letters)
     }

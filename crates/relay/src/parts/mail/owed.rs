@@ -12,6 +12,9 @@ use crate::invariants::{Broken, holds};
 use crate::plan::{SMALL, Size, class_of, largest_in};
 use crate::store::{LoadError, Prefix, Sums, Table, stored};
 
+/// Shorter ones are not counted, so that the usual payment writes no row for that.
+const LONG_MAILBOX: usize = 16;
+
 /// Each letter's origin comes with whether coins are set aside for it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Sum {
@@ -20,14 +23,15 @@ pub(super) enum Sum {
     Waiting(RelayId, bool),
     /// Those that a small trunk would not carry, largest first.
     OfSize(RelayId, bool, Reverse<Amount>),
-    /// The letters that are not their mailboxes' first. Most are, and those write no row.
+    /// Its amount counts the letters of long mailboxes, but for the first of each.
     Later,
 }
 
 pub(super) struct Owed {
     sums: Sums<Sum>,
     /// The payees of an earlier release's letters, until the relay has looked at their channels.
-    unplaced: Table<PhoneId, ()>,
+    /// Each has the count of her letters.
+    unplaced: Table<PhoneId, usize>,
 }
 
 stored!(Owed: sums, unplaced);
@@ -43,20 +47,20 @@ impl Owed {
 
     pub fn clear(&mut self) {
         self.sums.retain(|it| it == Sum::Begun);
-        let payees = Vec::from_iter(self.unplaced.iter().map(|(&payee, ())| payee));
+        let payees = Vec::from_iter(self.unplaced.iter().map(|(&payee, _)| payee));
         payees.iter().for_each(|it| _ = self.unplaced.remove(it));
     }
 
-    pub fn count_later(&mut self, is_in: bool) {
-        self.sums.set(Sum::Later, 0, is_in);
+    /// For the letter with which a mailbox has so many.
+    pub fn count_later(&mut self, letters: usize, is_in: bool) {
+        later(letters).inspect(|&count| self.sums.set(Sum::Later, count, is_in));
     }
 
     /// For each letter, while they are added up anew.
     pub fn find_payee(&mut self, payee: PhoneId) {
-        match self.unplaced.get(&payee) {
-            Some(()) => self.count_later(true),
-            None => self.unplaced.insert(payee, ()),
-        }
+        let letters = self.unplaced.get(&payee).map_or(1, |it| it + 1);
+        self.unplaced.insert(payee, letters);
+        self.count_later(letters, true);
     }
 
     pub fn sums(mail: &Mail) -> impl Iterator<Item = (Sum, Amount)> + use<> {
@@ -72,11 +76,26 @@ impl Owed {
         Self::sums(mail).for_each(|(sum, amount)| self.sums.set(sum, amount, is_in));
     }
 
-    pub fn check(&self, mut all: Vec<(Sum, Amount)>, later: usize) -> Result<(), Broken> {
-        all.extend(std::iter::repeat_n((Sum::Later, 0), later));
+    pub fn check(
+        &self,
+        mut all: Vec<(Sum, Amount)>,
+        mut payees: Vec<PhoneId>,
+    ) -> Result<(), Broken> {
+        payees.sort_unstable();
+        let counts = payees.chunk_by(|one, next| one == next).flat_map(|it| 1..=it.len());
+        all.extend(counts.filter_map(later).map(|count| (Sum::Later, count)));
         all.push((Sum::Begun, 0));
         holds(self.sums.are_of(all), "the letters that wait add up")
     }
+}
+
+/// What the letter with which a mailbox has so many adds to [`Sum::Later`].
+fn later(letters: usize) -> Option<u64> {
+    (letters >= LONG_MAILBOX).then_some(if letters == LONG_MAILBOX {
+        letters as u64 - 1
+    } else {
+        1
+    })
 }
 
 impl Mailboxes {
@@ -97,15 +116,15 @@ impl Mailboxes {
         }
     }
 
-    /// How many mailboxes have letters.
-    pub fn payees(&self) -> u64 {
-        (self.len() as u64).saturating_sub(self.index.owed().sums.get(Sum::Later).count)
+    /// How many top-ups the letters can need: one for each, or for a whole mailbox if that is long.
+    pub fn most_top_ups(&self) -> u64 {
+        (self.len() as u64).saturating_sub(self.index.owed().sums.get(Sum::Later).amount)
     }
 
     /// Some of the payees whose letters an earlier release has left, each only once.
     pub fn take_unplaced(&mut self, most: usize) -> Vec<PhoneId> {
         let unplaced = &mut self.index.owed_mut().unplaced;
-        let payees = Vec::from_iter(unplaced.iter().map(|(&payee, ())| payee).take(most));
+        let payees = Vec::from_iter(unplaced.iter().map(|(&payee, _)| payee).take(most));
         payees.iter().for_each(|it| _ = unplaced.remove(it));
         payees
     }

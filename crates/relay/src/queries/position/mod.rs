@@ -37,7 +37,7 @@ impl PositionQuery<'_> {
             firm: inflows.iter().chain([&self.floats()]).map(Inflow::firm).sum(),
             whole: inflows.iter().chain([&self.floats()]).map(Inflow::whole).sum(),
             placed: places.placed().saturating_sub(self.stale_earmarks().map(|it| it.1).sum()),
-            later_letters: all_letters.sum::<u64>().saturating_sub(self.mail.payees()),
+            later_letters: all_letters.sum::<u64>().saturating_sub(self.mail.most_top_ups()),
             for_openings: kept * opening_cost(),
             wanted: 0,
             phones: self.loans.count(),

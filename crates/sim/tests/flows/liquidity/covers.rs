@@ -188,10 +188,10 @@ fn a_new_leader_keeps_to_what_a_peer_granted_before_it_went_down() {
     (0..2).for_each(|relay| world.kill_relay(relay));
     world.start_relay(0);
     run_blocks(&mut world, 4);
-    assert_eq!(offer(&mut world, 0, 1, &[5_000_000, 200_000]), 200_000);
+    assert_eq!(offer(&mut world, 0, 1, &[5_000_000, 150_000]), 150_000);
     world.start_relay(1);
     run_blocks(&mut world, 5);
-    collect(&mut world, 1, 200_000);
+    collect(&mut world, 1, 150_000);
 }
 
 /// Phones of the poor relay pay once each, and sleep with the money that it has earned back.
