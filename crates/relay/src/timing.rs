@@ -154,9 +154,10 @@ pub(crate) const TOWER_REQUEST_MS: u64 = 3000;
 pub(crate) const BULLETIN_WAIT_MS: (u64, u64) = (2000, 10_000);
 /// The first and the longest pause between tries.
 pub(crate) const BULLETIN_RETRY_MS: (u64, u64) = (2000, 60_000);
-/// On a busy relay, what no payee waits for waits this long for a frame to the same tower or peer. It
-/// uses up part of the 600 ms that a phone allows for its towers' answers.
+/// On a busy relay, what no payee waits for waits this long for a frame to the same tower or peer.
 pub(crate) const RIDE_MS: u64 = 250;
+/// That wait and the towers' usual answer together, of the 600 ms that a phone allows them.
+pub(crate) const RIDE_AND_ANSWER_MS: u64 = 350;
 /// With this little of that time left, it takes any ride.
 pub(crate) const LAST_RIDE_MS: u64 = 75;
 /// A server that owes an answer for this long does not work. Even in a storm it takes far less.

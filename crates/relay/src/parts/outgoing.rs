@@ -3,7 +3,7 @@
 use tallyfern_wire::frame::Frames;
 
 use crate::effects::{Effects, Timer};
-use crate::timing::{LAST_RIDE_MS, RIDE_MS};
+use crate::timing::{LAST_RIDE_MS, RIDE_AND_ANSWER_MS, RIDE_MS};
 
 /// Links share the wake-ups for messages that have found no ride.
 const BEAT_MS: u64 = 25;
@@ -23,6 +23,8 @@ pub(crate) struct Outgoing {
     /// The greatest among those that wait.
     haste: Option<Haste>,
     due_ms: Option<u64>,
+    /// What urgent requests have lately taken, up to their quorum.
+    answer_ms: u64,
 }
 
 impl Outgoing {
@@ -41,6 +43,15 @@ impl Outgoing {
         }
     }
 
+    pub fn time_answer(&mut self, took_ms: u64) {
+        self.answer_ms = (3 * self.answer_ms + took_ms.min(2 * RIDE_AND_ANSWER_MS)) / 4;
+    }
+
+    /// A phone whose towers are late dials them itself, which costs far more than a ride spares.
+    fn ride_ms(&self) -> u64 {
+        RIDE_AND_ANSWER_MS.saturating_sub(self.answer_ms).clamp(2 * BEAT_MS, RIDE_MS)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.haste.is_none()
     }
@@ -53,10 +64,15 @@ impl Outgoing {
         effects: &mut Effects,
     ) -> impl Iterator<Item = Vec<u8>> + use<> {
         let may_wait = self.haste == Some(Haste::Soon) && is_busy && !self.frames.has_full_frame();
-        let due_ms = *self.due_ms.get_or_insert(now_ms + RIDE_MS - now_ms % BEAT_MS);
+        let latest_ms = now_ms + self.ride_ms();
+        let due_ms = *self.due_ms.get_or_insert(latest_ms - latest_ms % BEAT_MS);
         let (questions, waits) =
             (self.questions.take(), may_wait && !effects.is_due(due_ms, Timer::Rides));
-        if waits { Self::default() } else { std::mem::take(self) }.frames.take().chain(questions)
+        let emptied = Self { answer_ms: self.answer_ms, ..Self::default() };
+        if waits { emptied } else { std::mem::replace(self, emptied) }
+            .frames
+            .take()
+            .chain(questions)
     }
 }
 
@@ -97,6 +113,17 @@ mod tests {
         for (now_ms, sent) in [(1, vec![2]), (RIDE_MS - LAST_RIDE_MS, vec![1, 2])] {
             outgoing.frames_for_question(now_ms).push(&2_u8);
             assert_eq!(sent_at(&mut outgoing, now_ms, true).0, [sent]);
+        }
+    }
+
+    #[test]
+    fn the_wait_shrinks_while_answers_are_late() {
+        let mut outgoing = Outgoing::default();
+        for (took_ms, due_ms) in [(3000, 2 * BEAT_MS), (40, RIDE_MS)] {
+            (0..10).for_each(|_| outgoing.time_answer(took_ms));
+            outgoing.frames_for(Haste::Soon).push(&1_u8);
+            assert_eq!(sent_at(&mut outgoing, 0, true), (vec![], Some(due_ms)));
+            assert_eq!(sent_at(&mut outgoing, due_ms, true).0, [[1]]);
         }
     }
 

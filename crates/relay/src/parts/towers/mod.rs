@@ -81,6 +81,8 @@ struct TowerRequest {
     /// The phone has been told to turn to its second group.
     is_turned: bool,
     is_late: bool,
+    /// `None` if it may have waited for a ride.
+    sent_ms: Option<u64>,
 }
 
 stored!(Towers: grants, memberships, samples);
@@ -280,9 +282,20 @@ impl Towers {
             let shares = vec![None; awaited.len()];
             let sample = Sample { tag, uploader, penalties: u64::MAX };
             let (good, is_turned, is_late) = Default::default();
+            let sent_ms = (haste == Haste::Now).then_some(now_ms);
             self.requests.insert(
                 key,
-                TowerRequest { sample, group, reveal, awaited, shares, good, is_turned, is_late },
+                TowerRequest {
+                    sample,
+                    group,
+                    reveal,
+                    awaited,
+                    shares,
+                    good,
+                    is_turned,
+                    is_late,
+                    sent_ms,
+                },
             );
         }
         reached
@@ -355,8 +368,12 @@ impl Towers {
                 lateness.end();
             }
         }
-        if is_over {
-            self.requests.remove(&key);
+        if is_over && let Some(sent_ms) = self.requests.remove(&key).and_then(|it| it.sent_ms) {
+            for member in directory.group(group) {
+                if let TowerLink::Up { outgoing, .. } = self.link_mut(member.id) {
+                    outgoing.time_answer(now_ms.saturating_sub(sent_ms));
+                }
+            }
         }
         Some(Answered { tag, group, has_quorum, is_over, is_open_claim, preimages })
     }
