@@ -14,7 +14,7 @@ use crate::envelope::{PairKey, Subject};
 use crate::tower::{RequestId, Ticket};
 use crate::{Tag, codec};
 
-/// Only wallets before 0.9.0 wrote pages so small.
+/// Only a docket is so small, or a page from before 0.9.0.
 pub const MIN_PAGE_BYTES: usize = 256;
 /// It holds a single payment and its state. A larger page has a power of two of bytes, so a page's
 /// size says little.

@@ -227,6 +227,11 @@ impl GatedReveal {
 
     /// `shares` has a place for each tower of the group, in order.
     pub fn open(&self, shares: &[Option<Share>]) -> Option<Vec<Preimage>> {
+        self.open_with_key(shares).map(|(preimages, _)| preimages)
+    }
+
+    /// Also gives the key that it was sealed with, which opens its dockets.
+    pub fn open_with_key(&self, shares: &[Option<Share>]) -> Option<(Vec<Preimage>, Secret)> {
         let key = quorums(shares.len()).zip(&self.keys).find_map(|((first, second), key)| {
             unwrap(gate_key(&shares[first]?, &shares[second]?), key)
         });
@@ -235,7 +240,7 @@ impl GatedReveal {
                 unwrap(triple_key([shares[first]?, shares[second]?, shares[third]?]), key)
             })
         })?;
-        codec::decode(&key.open(ONLY_MESSAGE, &[], &self.sealed)?).ok()
+        Some((codec::decode(&key.open(ONLY_MESSAGE, &[], &self.sealed)?).ok()?, key))
     }
 }
 

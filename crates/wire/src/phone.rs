@@ -10,6 +10,7 @@ use crate::channel::{HoldWaivers, Open, Presigned, Step};
 use crate::crypto::{DhPublic, Signature, VerifyKey};
 use crate::diary::{PageId, PageUpload};
 use crate::directory::{DirectoryDifference, DirectoryDigests, SignedDirectory};
+use crate::docket::Docket;
 use crate::envelope::{Attestation, Challenge, Envelope, GatedReveal};
 use crate::features::Features;
 use crate::forwarding::{Bucket, Forwarding};
@@ -229,6 +230,8 @@ pub enum ToRelay {
     HadChannel(Box<EarlierChannel>),
     /// Wrapped, ahead of a revocation. No copy from before that has this page, or a later one.
     NextPage(PageId),
+    /// Wrapped. For a group of towers.
+    Docket(Box<Docket>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -361,6 +364,13 @@ pub enum ToPhone {
     Successes(Tag, StateNumber, Vec<Signature>),
     /// This is the channel's first group, and only its second would take a claim now.
     Stalled(GroupId),
+    DocketAttestation {
+        request: u32,
+        tower: TowerId,
+        attestation: Attestation,
+    },
+    /// As `PageUncarried`.
+    DocketUncarried(u32),
 }
 
 /// How much of a sale the letters are that a payee names together.

@@ -544,12 +544,12 @@ handler! {
 
 handler! {
     write_pages: WritePagesHandler;
-    changes diary, diary_calls, link;
+    changes diary, diary_calls, link, towers;
     lends backup_fetch, chain, channels, closed_claims, directory, directory_lookup, funds,
         incoming, last_height, numbers, offered_early, outgoing, ownership, patience, recovery,
-        relays, search, silences, towers, unburied, unopened, visits, waits;
+        relays, search, silences, unburied, unopened, visits, waits;
     reads accepted, link_history, purses, till, wake_token;
-    calls backups, closes, conversation, end_payment, heights, note_changes, open_channel, read_pages, speed, take_directory;
+    calls backups, closes, conversation, end_claim, end_payment, heights, note_changes, open_channel, read_pages, speed, take_directory;
 }
 
 /// Those that the root calls.

@@ -5,6 +5,7 @@ use tallyfern_wire::backup::Generation;
 use crate::borrows::BackupsQuery;
 use crate::records::coins::Wish;
 use crate::records::home::Home;
+use crate::records::incoming::Incoming;
 use crate::records::outgoing::OutgoingStage;
 
 impl BackupsQuery<'_> {
@@ -33,6 +34,11 @@ impl BackupsQuery<'_> {
     /// Whether the towers have room only for the ends of the open payments, and for the way out.
     pub fn is_diary_full(&self) -> bool {
         self.keeps_diary() && self.diary.writer.free_places() == 0
+    }
+
+    /// Whether some payment is received but for its docket.
+    pub fn awaits_dockets(&self) -> bool {
+        self.keeps_diary() && self.incoming.iter().any(Incoming::awaits_docket)
     }
 
     /// Whether a restore would lack old lines, which only this file has.

@@ -76,6 +76,11 @@ impl Incoming {
         self.stage == IncomingStage::Received
     }
 
+    /// Whether it is delivered and guarded. It is shown once towers have a docket that says so (R5).
+    pub(crate) fn awaits_docket(&self) -> bool {
+        self.stage == IncomingStage::Pending && self.delivered && self.guarded
+    }
+
     /// Whether this claim has ended with no payment for its payee.
     pub(crate) fn has_failed(&self) -> bool {
         matches!(self.stage, IncomingStage::Lapsed | IncomingStage::Interrupted)
@@ -127,11 +132,7 @@ impl Incoming {
     }
 
     pub(crate) fn check(&self) -> Result<(), Broken> {
-        holds(self.preimage.hash() == self.face.hash, "a claimed payment has its preimage")?;
-        holds(
-            self.stage != IncomingStage::Pending || !(self.delivered && self.guarded),
-            "a payment that is delivered and guarded is shown",
-        )
+        holds(self.preimage.hash() == self.face.hash, "a claimed payment has its preimage")
     }
 }
 

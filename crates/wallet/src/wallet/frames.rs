@@ -100,6 +100,15 @@ impl Wallet {
             ToPhone::PageUncarried(request) => {
                 self.parts.diary_calls.on_page_uncarried(request, &self.parts.context)
             }
+            ToPhone::DocketAttestation { request, tower, attestation } => {
+                self.parts.write_pages().on_docket_attestation(request, tower, &attestation)
+            }
+            ToPhone::DocketUncarried(request) => self
+                .parts
+                .diary_calls
+                .filing
+                .courier
+                .on_dropped(request, self.parts.context.now_ms()),
             ToPhone::Halted => self.parts.leave_old_disks().on_relay_halted(),
             ToPhone::ReportedUnclaimed(by, hash, expiry) => {
                 self.parts.leave_old_disks().on_report(by, hash, expiry)

@@ -189,6 +189,7 @@ impl Wallet {
             self.parts.diary.tell_profile(&self.parts.profile);
             self.parts.diary.tell_contacts(&self.parts.contacts);
         }
+        self.parts.write_pages().file_dockets();
         let is_unsaved = self.parts.is_unsaved();
         self.parts.write_pages().write_diary(is_unsaved);
 

@@ -41,6 +41,8 @@ impl Wallet {
             self.parts.backups().is_diary_full() && self.parts.diary_calls.courier.awaits_notice();
         (self.parts.backups().has_pages_to_store() && !has_done_its_part)
             || asks_for_room
+            || (self.parts.backups().awaits_dockets()
+                && !self.parts.diary_calls.filing.courier.is_stuck())
             || self.expects_pages()
     }
 

@@ -13,10 +13,11 @@ mod samples;
 use std::collections::BTreeMap;
 
 use tallyfern_replica::StateView;
+use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, GatedReveal, Share};
 use tallyfern_wire::tower::{FromTower, Grant, Ticket, ToTower};
-use tallyfern_wire::{ConnectionId, GroupId, Height, Preimage, Tag, TowerId, diary};
+use tallyfern_wire::{ConnectionId, GroupId, Height, Preimage, Tag, TowerId, codec, diary};
 
 use self::allowances::Allowances;
 pub(crate) use self::allowances::{Cargo, PaidFrom};
@@ -31,6 +32,7 @@ pub(crate) use self::outgoing::Haste;
 use self::outgoing::Outgoing;
 use self::samples::{Sample, Samples};
 use crate::effects::{Effects, Timer};
+use crate::io::TurnNumber;
 use crate::parts::silence::{Lateness, Silence};
 use crate::store::{LoadError, stored};
 use crate::timing::{SILENT_MS, TOWER_DOWN_MS, TOWER_REQUEST_MS};
@@ -67,8 +69,8 @@ pub(crate) struct Answered {
     pub is_over: bool,
     /// It has a reveal, which is still shut.
     pub is_open_claim: bool,
-    /// Those of its reveal, once the towers' shares open that.
-    pub preimages: Option<Vec<Preimage>>,
+    /// Those of its reveal, once the towers' shares open that, and its key.
+    pub preimages: Option<(Vec<Preimage>, Secret)>,
 }
 
 struct TowerRequest {
@@ -247,6 +249,19 @@ impl Towers {
         }
     }
 
+    /// Likewise, for one that must wait for the commit of `turn`.
+    pub fn tell_after(
+        &self,
+        turn: TurnNumber,
+        tower: TowerId,
+        message: &ToTower,
+        effects: &mut Effects,
+    ) {
+        if let TowerLink::Up { connection, .. } = self.link(tower) {
+            effects.send_after(turn, *connection, codec::encode(message));
+        }
+    }
+
     /// Sends each tower of `group` the `message` for its place there. Gives how many it has reached.
     pub fn ask(
         &mut self,
@@ -337,7 +352,7 @@ impl Towers {
         }
         request.shares[place] = answer.share;
         request.good += usize::from(answer.attestation.finding == Finding::Good);
-        let preimages = request.reveal.as_ref().and_then(|reveal| reveal.open(&request.shares));
+        let preimages = request.reveal.as_ref().and_then(|it| it.open_with_key(&request.shares));
         let has_quorum = request.good >= directory.quorum(group)
             && request.reveal.is_some() == preimages.is_some();
         request.sample.penalties = request.sample.penalties.min(answer.attestation.penalties);

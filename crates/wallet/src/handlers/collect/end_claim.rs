@@ -39,8 +39,10 @@ impl EndClaimHandler<'_> {
             (_, Some(got)) if !self.conversation().is_here(got.line) => {}
             // The relay keeps it for a restored wallet until the payment is shown.
             (Verdict::Delivered, Some(got)) if got.stage == IncomingStage::Pending => {
-                return self.note_progress(&hash, Progress::Delivered);
+                return self.incoming.note(&hash, Progress::Delivered);
             }
+            // Towers may have its docket already.
+            (_, Some(got)) if got.awaits_docket() => return,
             (Verdict::Refunded(token), Some(got)) if got.stage != IncomingStage::Received => {
                 // No relay can check a token, so an honest one passes on a payer's forgery too.
                 if got.refund_hash.is_some_and(|hash| hash != token.hash()) {
@@ -88,13 +90,13 @@ impl EndClaimHandler<'_> {
 
     /// The relay says that it never had the preimage.
     pub fn on_claim_denied(&mut self, hash: &PaymentHash, has_all_pages: Option<bool>) {
-        let Some(got) = self.incoming.get(hash) else { return };
+        let Some(got) = self.incoming.get(hash).filter(|it| !it.awaits_docket()) else { return };
         // It says the same once a lost phone has taken the verdict, but a page tells of that first.
         let is_forfeited = self.channels.is_forfeited(got.line)
             || (has_all_pages == Some(true) && self.channels.was_forfeited_by_lost_phone(got));
         if self.channels.is_paid_by_relay(got) {
             // Then it must have had it.
-            self.note_progress(hash, Progress::KnownToRelay);
+            self.incoming.note(hash, Progress::KnownToRelay);
         } else if is_forfeited && !got.known_to_relay {
             self.incoming.undo_claim(hash);
         }
@@ -103,17 +105,23 @@ impl EndClaimHandler<'_> {
 
     pub fn on_revealed(&mut self, preimage: &Preimage) {
         self.link.talk().expect_news();
-        self.note_progress(&preimage.hash(), Progress::KnownToRelay);
+        self.incoming.note(&preimage.hash(), Progress::KnownToRelay);
     }
 
     pub fn on_claim_guarded(&mut self, hash: &PaymentHash) {
-        self.note_progress(hash, Progress::Guarded);
+        self.incoming.note(hash, Progress::Guarded);
     }
 
     /// R5: the relay's word alone shows nothing, as it could still time the claim out.
-    fn note_progress(&mut self, hash: &PaymentHash, progress: Progress) {
-        if self.incoming.note(hash, progress) {
-            self.show_received(hash);
+    pub fn on_docketed(&mut self, number: u64, hash: &PaymentHash) {
+        let pending = |it: &(_, &Incoming)| it.0 == number && it.1.stage == IncomingStage::Pending;
+        if let Some(is_guarded) =
+            self.incoming.numbered(hash).filter(pending).map(|it| it.1.guarded)
+        {
+            self.incoming.note(hash, Progress::Delivered);
+            if is_guarded {
+                self.show_received(hash);
+            }
         }
     }
 
@@ -172,6 +180,12 @@ impl EndClaimHandler<'_> {
                 && (is_overdue || never_expires)
                 && !self.channels.line(got.line).is_some_and(is_paying_out)
         };
-        self.incoming.select(unclaimed).iter().for_each(|hash| self.leave_unproved(hash));
+        for hash in self.incoming.select(unclaimed) {
+            // A restored wallet would keep it too by now, so it needs no docket.
+            match self.incoming.get(&hash).is_some_and(Incoming::awaits_docket) {
+                true => self.show_received(&hash),
+                false => self.leave_unproved(&hash),
+            }
+        }
     }
 }

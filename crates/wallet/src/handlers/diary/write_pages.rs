@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use tallyfern_wire::backup::Bookmark;
 use tallyfern_wire::diary::{DiaryPage, DiaryRequest, Room};
+use tallyfern_wire::docket::{Docket, DocketPage};
 use tallyfern_wire::envelope::Attestation;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::tower::{FromTower, RequestId, ToTower};
@@ -11,6 +12,7 @@ use tallyfern_wire::{GroupId, TowerId, codec, frame};
 
 use crate::borrows::WritePagesHandler;
 use crate::io::{Event, LinkId, Output};
+use crate::parts::diary::calls::Load;
 use crate::parts::diary::courier::{Errand, Result};
 use crate::parts::diary::writer::Haste;
 use crate::parts::towers::route::Route;
@@ -19,12 +21,12 @@ use crate::records::incoming::{IncomingStage, is_owed_back};
 use crate::timing::{MAX_ROUND_TRIP_MS, SESSION_PATIENCE_MS};
 
 /// A page holds up what follows it, so on a slow link it takes about a second.
-const SLOW_PAGE_BYTES: usize = 990;
+pub(super) const SLOW_PAGE_BYTES: usize = 990;
 /// How long a cut waits for an update or a verdict that is on its way.
 const REST_OF_CUT_MS: u64 = 500;
 
 impl WritePagesHandler<'_> {
-    fn diary_groups(&mut self) -> Vec<GroupId> {
+    pub(super) fn diary_groups(&mut self) -> Vec<GroupId> {
         let directory = self.directory.clone();
         self.diary_calls.keys(&self.settings.seed).group_order(&directory)
     }
@@ -37,6 +39,19 @@ impl WritePagesHandler<'_> {
             self.end_payment().show_heard_deliveries(|_| true);
         }
         self.say_last_words();
+        if self.backups().keeps_diary() {
+            self.diary.let_dockets_go();
+        }
+    }
+
+    pub(super) fn carrying_session(&self) -> Option<LinkId> {
+        let session =
+            self.link.session().filter(|it| it.is_welcomed() && !self.conversation().is_visiting());
+        session.and(self.link.relay_link())
+    }
+
+    pub(super) fn relayed_page_patience_ms(&self) -> u64 {
+        self.speed().relayed_patience_ms().min(2 * MAX_ROUND_TRIP_MS)
     }
 
     fn say_last_words(&mut self) {
@@ -78,9 +93,7 @@ impl WritePagesHandler<'_> {
             self.diary.turn_chapter(height);
         }
         self.note_changes().note_in_diary(is_unsaved);
-        let session =
-            self.link.session().filter(|it| it.is_welcomed() && !self.conversation().is_visiting());
-        let (session, now_ms) = (session.and(self.link.relay_link()), self.context.now_ms());
+        let (session, now_ms) = (self.carrying_session(), self.context.now_ms());
         let channel = self.channels.home.as_ref().map(|home| home.index);
         let courier = &mut self.diary_calls.courier;
         courier.follow_channel(channel);
@@ -226,19 +239,27 @@ impl WritePagesHandler<'_> {
     fn send_page(
         &mut self,
         page: DiaryPage,
+        to: (GroupId, Route),
+        session: Option<LinkId>,
+        ahead: Option<usize>,
+    ) {
+        self.send_load((Load::Page, page), to, session, ahead);
+    }
+
+    pub(super) fn send_load(
+        &mut self,
+        (load, page): (Load, DiaryPage),
         (group, route): (GroupId, Route),
         session: Option<LinkId>,
         ahead: Option<usize>,
     ) {
         let through = session.filter(|_| !route.is_direct());
         // What goes directly may have to dial first, and has a copy for each tower.
-        let (round_trips, copies) = if through.is_some() { (2, 1) } else { (4, 3) };
-        let (is_notice, ahead) = (ahead.is_none(), ahead.unwrap_or(0));
-        let patience_ms = match through {
-            Some(_) => self.speed().relayed_patience_ms(),
-            None => self.speed().patience_ms(round_trips),
+        let (patience_ms, copies) = match through {
+            Some(_) => (self.relayed_page_patience_ms(), 1),
+            None => (self.speed().patience_ms(4).min(4 * MAX_ROUND_TRIP_MS), 3),
         };
-        let patience_ms = patience_ms.min(round_trips * MAX_ROUND_TRIP_MS);
+        let (is_notice, ahead) = (ahead.is_none(), ahead.unwrap_or(0));
         let until_ms =
             self.context.now_ms() + patience_ms + self.speed().upload_ms(copies * ahead as u64);
         self.effects.is_due(self.context, until_ms);
@@ -246,11 +267,13 @@ impl WritePagesHandler<'_> {
         let findings = BTreeMap::new();
         let errand =
             Errand { page: id, subject, group, route, through, is_notice, until_ms, findings };
-        let (now_ms, courier) = (self.context.now_ms(), &mut self.diary_calls.courier);
-        let number = courier.add(errand, now_ms);
-        let upload =
-            self.diary_calls.keys(&self.settings.seed).upload(page, self.directory.group(group));
-        if through.is_some() {
+        let number = self.diary_calls.courier_of(load).add(errand, self.context.now_ms());
+        let keys = self.diary_calls.keys_of(load, &self.settings.seed);
+        let upload = keys.upload(page, self.directory.group(group));
+        if through.is_some() && load == Load::Docket {
+            let docket = Docket { request: number, group, page: DocketPage::Open(upload) };
+            return self.link.talk().say_wrapped(&ToRelay::Docket(docket.into()));
+        } else if through.is_some() {
             return self.link.say(&ToRelay::Page {
                 request: number,
                 group,
@@ -262,9 +285,9 @@ impl WritePagesHandler<'_> {
         let write = DiaryRequest::Write { request, ticket, is_earned: false, upload };
         let bytes = codec::encode(&ToTower::Diary(Box::new(write)));
         for tower in self.directory.clone().group(group) {
-            let link = self.diary_calls.courier.link_to(tower.id).unwrap_or_else(|| {
+            let link = self.diary_calls.courier_of(load).link_to(tower.id).unwrap_or_else(|| {
                 let link = self.read_pages().dial_for_diary(tower);
-                self.diary_calls.courier.on_dial(link, tower.id);
+                self.diary_calls.courier_of(load).on_dial(link, tower.id);
                 link
             });
             self.link.share_link(bytes.len() as u64, self.context);
@@ -273,31 +296,45 @@ impl WritePagesHandler<'_> {
     }
 
     pub fn on_courier_frame(&mut self, link: LinkId, bytes: &[u8]) {
-        match self.diary_calls.courier.on_frame(link) {
+        let load = if self.diary_calls.courier.has_link(link) { Load::Page } else { Load::Docket };
+        let count = match load {
+            Load::Page => Self::on_page_attestation,
+            Load::Docket => Self::on_docket_attestation,
+        };
+        match self.diary_calls.courier_of(load).on_frame(link) {
             Some((_, true)) => self.take_directory().on_towers_greeting(bytes),
             Some((tower, false)) => {
                 for answer in frame::messages::<FromTower>(bytes).unwrap_or_default() {
-                    self.on_page_attestation(answer.request.number, tower, &answer.attestation);
+                    count(self, answer.request.number, tower, &answer.attestation);
                 }
             }
             None => {}
         }
     }
 
-    pub fn on_page_attestation(&mut self, number: u32, tower: TowerId, answer: &Attestation) {
+    pub(super) fn count_answer(
+        &mut self,
+        load: Load,
+        number: u32,
+        tower: TowerId,
+        answer: &Attestation,
+    ) -> Option<Result> {
         let (directory, now_ms) = (self.directory.clone(), self.context.now_ms());
-        let errand = self.diary_calls.courier.errand(number).map(|it| (it.group, it.subject));
-        let Some(((group, subject), tower)) = errand.zip(directory.tower(tower)) else { return };
+        let &Errand { group, subject, .. } = self.diary_calls.courier_of(load).errand(number)?;
+        let tower = directory.tower(tower)?;
         let is_genuine = tower.group == group
             && self
                 .diary_calls
-                .keys(&self.settings.seed)
+                .keys_of(load, &self.settings.seed)
                 .pair(tower)
                 .is_some_and(|key| key.verifies(&subject, answer));
-        let courier = &mut self.diary_calls.courier;
+        let courier = self.diary_calls.courier_of(load);
         let answer = (tower.id, answer.finding, Room::from_count(answer.penalties));
-        let count = || courier.count(number, answer, (&directory, now_ms));
-        match is_genuine.then(count).flatten() {
+        is_genuine.then(|| courier.count(number, answer, (&directory, now_ms)))?
+    }
+
+    pub fn on_page_attestation(&mut self, number: u32, tower: TowerId, answer: &Attestation) {
+        match self.count_answer(Load::Page, number, tower, answer) {
             Some(Result::Stored(page, group, room)) => {
                 self.diary.note_room(page, group, room);
                 let home = self.diary_groups()[0];

@@ -19,6 +19,7 @@ impl Entry {
             Self::Awaited(hash, Some(ref it)) => {
                 it.face.hash == hash && it.face.amount <= MAX_AMOUNT
             }
+            Self::Docket(ref it) => it.payments.iter().all(|it| it.amount() <= MAX_AMOUNT),
             _ => true,
         }
     }

@@ -19,6 +19,8 @@ const PROBE_PAUSE_MS: u64 = 20_000;
 /// For one spell of coverage.
 #[derive(Default)]
 pub(crate) struct Courier {
+    /// Then a page counts as stored only with as many towers as a claim needs.
+    is_for_dockets: bool,
     route: Route,
     /// The index of the channel for which that was chosen.
     channel: Option<u32>,
@@ -65,6 +67,10 @@ pub(crate) enum Result {
 }
 
 impl Courier {
+    pub fn for_dockets() -> Self {
+        Self { is_for_dockets: true, ..Self::default() }
+    }
+
     pub fn route(&self) -> Route {
         self.route
     }
@@ -165,6 +171,24 @@ impl Courier {
         self.errands.get(&number)
     }
 
+    /// For one that the relay was to keep until now.
+    pub fn set_limit(&mut self, number: u32, until_ms: u64) {
+        self.errands.entry(number).and_modify(|it| it.until_ms = Some(until_ms));
+    }
+
+    pub fn forget(&mut self, page: PageId) {
+        self.errands.retain(|_, it| it.page != page);
+    }
+
+    /// The relay has dropped it, whether or not the phone was waiting for it yet.
+    pub fn on_dropped(&mut self, number: u32, now_ms: u64) {
+        if self.errand(number).is_some_and(|it| it.through.is_some()) {
+            self.set_limit(number, now_ms);
+            self.give_up(number, now_ms);
+            self.errands.remove(&number);
+        }
+    }
+
     /// Gives up those that are overdue, and forgets those whose session has ended. Gives the next limit.
     pub fn tend(&mut self, now_ms: u64, session: Option<LinkId>) -> Option<u64> {
         let is_cut = |it: &Errand| it.through.is_some() && it.through != session;
@@ -195,8 +219,9 @@ impl Courier {
         let errand = self.errands.get_mut(&number)?;
         errand.findings.entry(tower).or_insert((finding, room));
         let count = |of| errand.findings.values().filter(|it| it.0 == of).count();
+        let quorum = if self.is_for_dockets { Directory::claim_quorum } else { Directory::quorum };
         let (size, quorum) =
-            (directory.group(errand.group).count(), directory.quorum(errand.group));
+            (directory.group(errand.group).count(), quorum(directory, errand.group));
         if count(Finding::Good) >= quorum {
             let rooms = errand.findings.values().filter(|it| it.0 == Finding::Good);
             let room = rooms.map(|it| it.1).max().unwrap_or_default();

@@ -23,6 +23,7 @@ use crate::parts::contacts::DatedContact;
 use crate::parts::diary::Diary;
 use crate::parts::diary::assurance::Assurance;
 use crate::parts::diary::deliveries::DeliveredRun;
+use crate::parts::diary::dockets::DocketEntry;
 use crate::parts::diary::pieces::Piece;
 use crate::parts::diary::states::BriefState;
 use crate::parts::funds::Funds;
@@ -79,6 +80,8 @@ pub(crate) enum Subject {
     Contact(Number),
     Piece(Nonce, u32),
     Cheat(RelayId),
+    /// By the number of its first payment.
+    Docket(u64),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -119,6 +122,7 @@ pub(crate) enum Entry {
     Piece(Piece),
     /// It has cheated in a channel that is over, which no restore follows on chain.
     Cheat(RelayId),
+    Docket(DocketEntry),
 }
 
 impl Entry {
@@ -145,6 +149,7 @@ impl Entry {
             Self::Profile(_) => Subject::Profile,
             Self::Contact(number, _) => Subject::Contact(number),
             Self::Cheat(relay) => Subject::Cheat(relay),
+            Self::Docket(ref it) => Subject::Docket(it.payments.first().map_or(0, |it| it.number)),
             Self::Piece(ref it) => it.subject(),
             Self::Revision(ref it) => Subject::Revision(it.number, it.revised_ms),
         }

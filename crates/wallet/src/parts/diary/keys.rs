@@ -7,8 +7,8 @@ use tallyfern_wire::GroupId;
 use tallyfern_wire::codec::DecodeError;
 use tallyfern_wire::crypto::{DhKey, DhPublic, Nonce, SEAL_OVERHEAD_BYTES, Secret};
 use tallyfern_wire::diary::{
-    self, DiaryKey, DiaryName, DiaryPage, DiarySignature, MAX_PAGE_BYTES, PageId, PageMark,
-    PageUpload, USUAL_PAGE_BYTES,
+    self, DiaryKey, DiaryName, DiaryPage, DiarySignature, MAX_PAGE_BYTES, MIN_PAGE_BYTES, PageId,
+    PageMark, PageUpload, USUAL_PAGE_BYTES,
 };
 use tallyfern_wire::directory::{Directory, TowerEntry};
 use tallyfern_wire::envelope::PairKey;
@@ -24,15 +24,23 @@ pub(crate) const MAX_ENTRY_BYTES: usize = MAX_PAGE_BYTES - SEALING_BYTES - 5;
 pub(crate) struct DiaryKeys {
     sealing: Secret,
     key: DiaryKey,
+    least_bytes: usize,
     /// By the tower's link key, which a later directory may replace.
     pairs: BTreeMap<DhPublic, PairKey>,
 }
 
 impl DiaryKeys {
     pub fn new(seed: &Secret) -> Self {
-        let root = seed.derive("diary", &[]);
+        Self::under(seed.derive("diary", &[]), USUAL_PAGE_BYTES)
+    }
+
+    pub fn of_dockets(seed: &Secret) -> Self {
+        Self::under(seed.derive("dockets", &[]), MIN_PAGE_BYTES)
+    }
+
+    fn under(root: Secret, least_bytes: usize) -> Self {
         let key = DiaryKey::new(root.derive("key", &[]));
-        Self { sealing: root.derive("pages", &[]), key, pairs: BTreeMap::new() }
+        Self { sealing: root.derive("pages", &[]), key, least_bytes, pairs: BTreeMap::new() }
     }
 
     pub fn name(&self) -> DiaryName {
@@ -77,6 +85,7 @@ impl DiaryKeys {
     pub fn seal(&self, [id, keep_from]: [PageId; 2], entries: &[Entry], nonce: Nonce) -> DiaryPage {
         let mut plain = write_entries(entries);
         let bytes = match plain.len() + SEALING_BYTES {
+            few if few <= self.least_bytes => self.least_bytes,
             ..=USUAL_PAGE_BYTES => USUAL_PAGE_BYTES,
             more => more.next_power_of_two(),
         };

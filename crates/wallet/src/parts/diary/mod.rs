@@ -9,6 +9,7 @@ mod bounds;
 pub(crate) mod calls;
 pub(crate) mod courier;
 pub(crate) mod deliveries;
+pub(crate) mod dockets;
 mod doubting;
 pub(crate) mod entry;
 pub(crate) mod grants;
@@ -37,6 +38,7 @@ use crate::context::Context;
 use crate::effects::Effects;
 use crate::parts::contacts::Contacts;
 use crate::parts::diary::deliveries::DeliveredRun;
+use crate::parts::diary::dockets::shelf::Shelf;
 use crate::parts::diary::doubting::Doubting;
 use crate::parts::diary::entry::{Begun, Entry, Progress, Subject};
 use crate::parts::diary::keys::DiaryKeys;
@@ -67,6 +69,8 @@ pub(crate) struct Diary {
     proof: Proof,
     #[serde(with = "upgrade::added_since_0_7")]
     doubting: Doubting,
+    #[serde(with = "upgrade::added_since_0_9")]
+    shelf: Shelf,
 }
 
 impl Diary {
@@ -319,6 +323,34 @@ impl StoredDiary {
         self.edit().writer.seal_short_page(keys, nonce, heard);
     }
 
+    pub fn seal_ahead(&mut self, keys: &DiaryKeys, nonce: Nonce, entry: Entry) -> DiaryPage {
+        self.edit().writer.seal_ahead(keys, nonce, [entry])
+    }
+
+    /// See [`Shelf::take_ids`].
+    pub fn take_docket_ids(&mut self, open: impl Iterator<Item = PageId>) -> [PageId; 2] {
+        let volume = self.writer.volume();
+        self.edit().shelf.take_ids(volume, open)
+    }
+
+    pub fn note_shown_by(&mut self, docket: PageId) {
+        self.edit().shelf.on_shown_by(docket);
+    }
+
+    /// Call it once the turn's changes are told. A reading may yet bring dockets of earlier volumes.
+    pub fn let_dockets_go(&mut self) {
+        let has_all = self.reading.is_none() && self.writer.has_told_all();
+        if let Some(shelf) = has_all.then(|| self.shelf.following(&self.writer)).flatten() {
+            self.edit().shelf = shelf;
+        }
+    }
+
+    /// As [`Self::add_read_page`].
+    pub fn add_read_docket(&mut self, page: &DiaryPage, entries: Vec<Entry>) -> Option<()> {
+        self.edit_in_passing().reading.as_mut()?.add_docket(page, entries);
+        Some(())
+    }
+
     /// Gives the deliveries that it has, if it is a short page.
     pub fn on_stored(&mut self, page: PageId, group: GroupId, home: GroupId) -> Vec<DeliveredRun> {
         let writer = &mut self.edit().writer;
@@ -340,6 +372,7 @@ impl StoredDiary {
     pub fn begin_volume(&mut self, volume: u64) {
         self.edit().end_volume();
         self.edit().writer.begin_volume(volume);
+        self.edit().shelf.begin_volume();
     }
 
     /// Two files must not go on to the same one.

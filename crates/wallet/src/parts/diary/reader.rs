@@ -11,6 +11,7 @@ use crate::backoff::Pauses;
 use crate::context::Context;
 use crate::effects::Effects;
 use crate::io::{LinkId, Output};
+use crate::parts::diary::calls::Load;
 use crate::timing::{GAP_MS, QUICK_READ_MS, READ_BACKOFF, READ_PATIENCE};
 
 const AT_ONCE: usize = 12;
@@ -42,6 +43,18 @@ struct Call {
     greeted_ms: Option<u64>,
     asked_ms: u64,
     stage: Stage,
+    /// What `stage` is about. A tower's dockets follow its pages.
+    load: Load,
+    dockets: Dockets,
+}
+
+/// What a tower has said of the dockets that are wanted. That answer is its first.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Dockets {
+    Unknown,
+    From(Option<PageId>),
+    /// It has been asked again, as others have given those that it had named.
+    AskedAgain,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -108,7 +121,7 @@ impl Reader {
         &mut self,
         context: &Context,
         effects: &mut Effects,
-    ) -> Option<(LinkId, TowerId, PageId)> {
+    ) -> Option<(LinkId, TowerId, (Load, PageId))> {
         let is_free = self.calls.values().all(|it| !matches!(it.stage, Stage::Sending(_)));
         let waiting = self.calls.iter().filter_map(|(&link, call)| match call.stage {
             Stage::Has(from) if is_free => Some((link, call, from)),
@@ -118,7 +131,27 @@ impl Reader {
         effects.is_due(context, call.asked_ms + GAP_MS).then_some(())?;
         let call = self.calls.get_mut(&link).expect("it was just found");
         (call.stage, call.asked_ms) = (Stage::Sending(from), context.now_ms());
-        Some((link, call.tower, from))
+        Some((link, call.tower, (call.load, from)))
+    }
+
+    /// The calls that wait for their turn with a docket that is no longer wanted. They need no turn
+    /// to say that they have no other.
+    pub fn take_overtaken(
+        &mut self,
+        wants: impl Fn(PageId) -> bool,
+        now_ms: u64,
+    ) -> Vec<(LinkId, TowerId)> {
+        let is_overtaken = |call: &Call| {
+            (call.load == Load::Docket && call.dockets != Dockets::AskedAgain)
+                && matches!(call.stage, Stage::Has(from) if !wants(from))
+        };
+        let calls = self.calls.iter_mut().filter(|(_, call)| is_overtaken(call));
+        let ask = |(&link, call): (_, &mut Call)| {
+            (call.stage, call.dockets, call.asked_ms) =
+                (Stage::Probed, Dockets::AskedAgain, now_ms);
+            (link, call.tower)
+        };
+        calls.map(ask).collect()
     }
 
     /// Leaves out the towers that are being called, and puts those that have failed last.
@@ -176,8 +209,16 @@ impl Reader {
     }
 
     pub fn on_dial(&mut self, link: LinkId, tower: TowerId, link_key: DhPublic, asked_ms: u64) {
-        let stage = Stage::Probed;
-        self.calls.insert(link, Call { tower, link_key, greeted_ms: None, asked_ms, stage });
+        let (stage, load, dockets) = (Stage::Probed, Load::Page, Dockets::From(None));
+        self.calls.insert(
+            link,
+            Call { tower, link_key, greeted_ms: None, asked_ms, stage, load, dockets },
+        );
+    }
+
+    /// The call's first answer will be about dockets.
+    pub fn expect_dockets(&mut self, link: LinkId) {
+        self.calls.entry(link).and_modify(|it| it.dockets = Dockets::Unknown);
     }
 
     /// Under a replaced key a tower gives only its directory, which is no failure. Tells whether the
@@ -189,13 +230,23 @@ impl Reader {
         self.calls.extract_if(link..=link, is_stale).next().is_some()
     }
 
-    pub fn call_on(&self, link: LinkId) -> Option<(TowerId, Stage)> {
-        self.calls.get(&link).map(|call| (call.tower, call.stage))
+    pub fn call_on(&self, link: LinkId) -> Option<(TowerId, (Load, Stage))> {
+        self.calls.get(&link).map(|call| (call.tower, (call.load, call.stage)))
     }
 
-    /// The call is over if its tower has no `next` page.
-    pub fn on_excerpt(&mut self, link: LinkId, next: Option<PageId>, now_ms: u64) {
-        let Some(call) = self.calls.get_mut(&link) else { return };
+    /// Tells whether the call is over, as its tower has no further page or docket.
+    pub fn on_excerpt(&mut self, link: LinkId, mut next: Option<PageId>, now_ms: u64) -> bool {
+        let Some(call) = self.calls.get_mut(&link) else { return false };
+        match call.dockets {
+            Dockets::Unknown => {
+                call.dockets = Dockets::From(next);
+                return false;
+            }
+            Dockets::From(first) if call.load == Load::Page && next.is_none() => {
+                (call.load, next) = (Load::Docket, first);
+            }
+            Dockets::From(_) | Dockets::AskedAgain => {}
+        }
         if call.stage != Stage::Probed && now_ms < call.asked_ms + QUICK_READ_MS {
             self.doublings = (self.doublings + 1).min(8);
         }
@@ -204,5 +255,6 @@ impl Reader {
             Some(next) => call.stage = Stage::Has(next),
             None => _ = self.calls.remove(&link),
         }
+        next.is_none()
     }
 }

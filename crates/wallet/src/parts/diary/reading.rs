@@ -18,6 +18,7 @@ use tallyfern_wire::{GroupId, RelayId, Tag, TowerId, upgrade};
 
 pub(crate) use self::history::{Dating, RecalledTransfer};
 use crate::parts::contacts::Contacts;
+use crate::parts::diary::calls::Load;
 use crate::parts::diary::entry::{
     Begun, ChannelName, ChannelStage, ChannelTerms, Entry, Head, Standing, Subject,
 };
@@ -58,6 +59,9 @@ pub(crate) struct Reading {
     in_turn: PageSet,
     #[serde(with = "upgrade::added_since_0_8")]
     contacts: Contacts,
+    /// Those that it has read, and the first that no docket has let go.
+    #[serde(with = "upgrade::added_since_0_9")]
+    dockets: (PageSet, PageId),
 }
 
 pub(crate) struct RecalledChannel<'a> {
@@ -100,8 +104,24 @@ impl Reading {
         self.recalled.get_or_insert_default();
     }
 
-    pub fn wanted(&self, from: PageId) -> Wanted {
-        Wanted::new(from.max(self.keep_from), &self.pages)
+    pub fn wanted(&self, load: Load, from: PageId) -> Wanted {
+        match load {
+            Load::Page => Wanted::new(from.max(self.keep_from), &self.pages),
+            Load::Docket => Wanted::new(from.max(self.dockets.1), &self.dockets.0),
+        }
+    }
+
+    pub fn wants_docket(&self, id: PageId) -> bool {
+        id >= self.dockets.1 && !self.dockets.0.contains(id)
+    }
+
+    pub fn add_docket(&mut self, page: &DiaryPage, entries: Vec<Entry>) {
+        self.dockets.0.insert(page.id);
+        self.dockets.1 = self.dockets.1.max(page.keep_from);
+        for entry in entries {
+            let number = if let Entry::Docket(it) = &entry { it.page } else { u32::MAX };
+            self.add_entry(PageId { number, ..page.id }, entry);
+        }
     }
 
     pub fn add(&mut self, page: &DiaryPage, entries: Vec<Entry>, group: GroupId) {
@@ -132,6 +152,10 @@ impl Reading {
             self.ids = IdSet::union([&self.ids, ids]);
         } else if let Entry::Piece(piece) = entry {
             self.add_piece(PageId { volume, number }, piece);
+        } else if let Entry::Docket(docket) = entry {
+            for single in docket.into_singles().map(Entry::Docket) {
+                self.entries.insert((volume, single.subject()), (number, single));
+            }
         } else if self.entries.get(&key).is_none_or(|(known, _)| replaces(*known)) {
             self.entries.insert(key, (number, entry));
         }

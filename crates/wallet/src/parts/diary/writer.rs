@@ -327,12 +327,23 @@ impl Writer {
     /// `heard` are as for [`DeliveredRun::all_of`]. Their full entries stay unwritten.
     pub fn seal_short_page(&mut self, keys: &DiaryKeys, nonce: Nonce, heard: &[(u64, Height)]) {
         let runs = Vec::from_iter(DeliveredRun::all_of(heard).take(SHORT_PAGE_RUNS));
-        let ahead = (!self.unstored.is_empty()).then_some(Entry::Ahead);
-        let entries = Vec::from_iter(runs.iter().copied().map(Entry::Delivered).chain(ahead));
-        let page = keys.seal([self.next, self.keep_from], &entries, nonce);
+        let page = self.seal_ahead(keys, nonce, runs.iter().copied().map(Entry::Delivered));
         self.short_page = Some((page.id, runs));
-        self.unstored.push_back((page, Vec::new()));
+    }
+
+    /// Makes a page that may overtake those before it.
+    pub fn seal_ahead(
+        &mut self,
+        keys: &DiaryKeys,
+        nonce: Nonce,
+        entries: impl IntoIterator<Item = Entry>,
+    ) -> DiaryPage {
+        let ahead = (!self.unstored.is_empty()).then_some(Entry::Ahead);
+        let entries = Vec::from_iter(entries.into_iter().chain(ahead));
+        let page = keys.seal([self.next, self.keep_from], &entries, nonce);
+        self.unstored.push_back((page.clone(), Vec::new()));
         self.next.number += 1;
+        page
     }
 
     pub fn short_page(&self) -> Option<&DiaryPage> {

@@ -117,15 +117,13 @@ impl IncomingPayments {
         Event::Pending { hash: face.hash, amount: face.amount, memo: note.memo }
     }
 
-    /// Tells whether the payment is now both delivered and guarded.
-    pub fn note(&mut self, hash: &PaymentHash, progress: Progress) -> bool {
-        let Some(got) = self.book.edit(hash) else { return false };
+    pub fn note(&mut self, hash: &PaymentHash, progress: Progress) {
+        let Some(got) = self.book.edit(hash) else { return };
         match progress {
             Progress::KnownToRelay => got.known_to_relay = true,
             Progress::Delivered => got.delivered = true,
             Progress::Guarded => got.guarded = true,
         }
-        got.delivered && got.guarded
     }
 
     /// It stays open until its money has come.

@@ -38,8 +38,10 @@ pub(super) fn claimed() -> Incoming {
 fn a_claim_is_received_once_it_is_both_delivered_and_guarded() {
     let mut incoming = IncomingPayments::default();
     incoming.put(0, claimed(), true);
-    assert!(!incoming.note(&HASH, Progress::Delivered));
-    assert!(incoming.note(&HASH, Progress::Guarded));
+    incoming.note(&HASH, Progress::Delivered);
+    assert!(!incoming.get(&HASH).unwrap().awaits_docket());
+    incoming.note(&HASH, Progress::Guarded);
+    assert!(incoming.get(&HASH).unwrap().awaits_docket());
     assert!(matches!(incoming.receive(&HASH), Some(Event::Received { amount: 900, .. })));
     assert!(incoming.receive(&HASH).is_none() && incoming.lapse(&HASH).is_none());
 }

@@ -11,7 +11,8 @@ pub(crate) mod requests;
 pub(crate) mod route;
 pub(crate) mod silences;
 
-use tallyfern_wire::{GroupId, Height, StateNumber};
+use tallyfern_wire::crypto::Secret;
+use tallyfern_wire::{GroupId, Height, PaymentHash, StateNumber};
 
 use crate::context::Context;
 use crate::effects::Effects;
@@ -43,9 +44,26 @@ pub(crate) struct Towers {
     turned_down: Option<(GroupId, Errand)>,
     /// Why a group last ruled a quorum out, until one has done what it refused.
     refusal: Option<Refusal>,
+    /// That of this turn, until its dockets have followed it.
+    sent_reveal: Option<SentReveal>,
+}
+
+pub(crate) struct SentReveal {
+    pub request: u32,
+    pub group: GroupId,
+    pub key: Secret,
+    pub payments: Vec<PaymentHash>,
 }
 
 impl Towers {
+    pub fn note_sent_reveal(&mut self, reveal: SentReveal) {
+        self.sent_reveal = Some(reveal);
+    }
+
+    pub fn take_sent_reveal(&mut self) -> Option<SentReveal> {
+        self.sent_reveal.take()
+    }
+
     pub fn has_tower_links(&self) -> bool {
         self.direct.has_links()
     }

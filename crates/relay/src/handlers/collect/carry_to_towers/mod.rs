@@ -1,6 +1,7 @@
 //! Carrying phones' questions and envelopes to their towers, and opening gated reveals.
 
 mod bulletins;
+mod dockets;
 mod pages;
 
 use tallyfern_channel::{Violation, require};
@@ -9,11 +10,12 @@ use tallyfern_wire::directory::MAX_GROUP_TOWERS;
 use tallyfern_wire::envelope::{Finding, GatedReveal, MAX_ENVELOPE_BYTES};
 use tallyfern_wire::phone::{Question, ToPhone, Upload};
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
-use tallyfern_wire::{ConnectionId, GroupId, TowerId, codec};
+use tallyfern_wire::{ConnectionId, GroupId, Preimage, TowerId, codec};
 
 use crate::borrows::CarryToTowersHandler;
 use crate::effects::Timer;
 use crate::parts::channels::Party;
+use crate::parts::sessions::dockets::Reveal;
 use crate::parts::towers::{Answered, Cargo, Haste, PaidFrom};
 use crate::timing::{GREETING_WAIT_MS, TOWER_LAG_MS, TOWER_REQUEST_MS};
 
@@ -236,6 +238,7 @@ impl CarryToTowersHandler<'_> {
         let is_good = answer.attestation.finding == Finding::Good;
         if self.towers.bulletins_mut().on_answer(answer.request, is_good)
             || self.on_page_answer(answer.request, tower, answer.attestation)
+            || self.on_docket_answer(answer.request, tower, answer.attestation)
         {
             return;
         }
@@ -264,6 +267,10 @@ impl CarryToTowersHandler<'_> {
         let connection = ConnectionId(session);
         if let Some(session) = self.sessions.get_mut(&connection) {
             session.pass_on(&ToPhone::Attestation { request: number, tower, attestation });
+            if let Some((ref preimages, key)) = preimages {
+                let payments = preimages.iter().map(Preimage::hash).collect();
+                session.dockets_mut().on_reveal(Reveal { upload: number, key, payments });
+            }
             if has_quorum {
                 session.presence_mut().on_towers_answered();
             }
@@ -275,6 +282,6 @@ impl CarryToTowersHandler<'_> {
                 self.sessions.touch(connection);
             }
         }
-        preimages.inspect(|preimages| self.take_reveal().on_reveal(tag, preimages));
+        preimages.inspect(|(preimages, _)| self.take_reveal().on_reveal(tag, preimages));
     }
 }

@@ -49,7 +49,11 @@ impl CarryToTowersHandler<'_> {
     }
 
     /// Gives the ticket under which the page goes, and whether its channel has earned the room.
-    fn pay_for_page(&mut self, connection: ConnectionId, bytes: u64) -> Option<(Ticket, bool)> {
+    pub(super) fn pay_for_page(
+        &mut self,
+        connection: ConnectionId,
+        bytes: u64,
+    ) -> Option<(Ticket, bool)> {
         let record = self.sessions[&connection].tag().and_then(|tag| self.channels.get(&tag));
         let mut own = None;
         if let Some(record) = record

@@ -5,11 +5,12 @@ use tallyfern_wire::envelope::{Challenge, Envelope, GatedReveal, PairKey, Subjec
 use tallyfern_wire::phone::{Question, ToRelay, Upload};
 use tallyfern_wire::stamp::Parcel;
 use tallyfern_wire::tower::{RequestId, ToTower};
-use tallyfern_wire::{GroupId, TowerId, codec};
+use tallyfern_wire::{GroupId, Preimage, TowerId, codec};
 
 use crate::borrows::ConsultTowersHandler;
 use crate::io::Output;
 use crate::parts::link::connection::transfer_ms;
+use crate::parts::towers::SentReveal;
 use crate::parts::towers::keys::Keys;
 use crate::parts::towers::requests::{Errand, Sent, Wait};
 use crate::parts::towers::route::{DIRECT_ROUND_TRIPS, Route};
@@ -93,7 +94,12 @@ impl ConsultTowersHandler<'_> {
         }
         let shares: Vec<_> = keys.iter().map(|key| key.share(&subject)).collect();
         let seal = if has_witnesses { GatedReveal::seal_for_three } else { GatedReveal::seal };
-        let reveal = preimages.map(|preimages| seal(self.effects.draw(), &preimages, &shares));
+        let reveal = preimages.map(|preimages| {
+            let (key, payments) =
+                (self.effects.draw(), preimages.iter().map(Preimage::hash).collect());
+            self.towers.note_sent_reveal(SentReveal { request, group, key, payments });
+            seal(key, &preimages, &shares)
+        });
         self.link.say(&ToRelay::Upload(Box::new(Upload { request, group, envelope, reveal })));
     }
 

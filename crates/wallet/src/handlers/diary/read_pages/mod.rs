@@ -10,6 +10,7 @@ use tallyfern_wire::{TowerId, codec};
 
 use crate::borrows::ReadPagesHandler;
 use crate::io::{LinkId, Output, StoredLines};
+use crate::parts::diary::calls::Load;
 use crate::parts::diary::reader::Stage;
 use crate::timing::{
     ALL_SILENT_MS, LONGEST_ROUND_TRIP_MS, READ_PATIENCE, READ_STRAGGLERS_MS, SERVICE_MS,
@@ -74,12 +75,28 @@ impl ReadPagesHandler<'_> {
             if self.diary_calls.reader.may_call(tower.id, self.context, self.effects) {
                 let (link, asked_ms) = (self.dial_for_diary(tower), self.context.now_ms());
                 self.diary_calls.reader.on_dial(link, tower.id, tower.link_key, asked_ms);
-                self.ask_for_pages((link, tower), self.unread_from(PageId::default()), 0);
+                self.diary_calls.reader.expect_dockets(link);
+                for load in [Load::Docket, Load::Page] {
+                    self.ask_for_pages(
+                        (link, tower),
+                        self.unread_from((load, PageId::default())),
+                        0,
+                    );
+                }
             }
         }
     }
 
     fn give_turn(&mut self, directory: &Directory) {
+        let wants = |id| self.diary.reading.as_ref().is_some_and(|it| it.wants_docket(id));
+        for (link, tower) in self.diary_calls.reader.take_overtaken(wants, self.context.now_ms()) {
+            let tower = directory.tower(tower).expect("towers keep their numbers");
+            self.ask_for_pages(
+                (link, tower),
+                self.unread_from((Load::Docket, PageId::default())),
+                0,
+            );
+        }
         let reader = &mut self.diary_calls.reader;
         if let Some((link, tower, from)) = reader.take_turn(self.context, self.effects) {
             let tower = directory.tower(tower).expect("towers keep their numbers");
@@ -88,17 +105,17 @@ impl ReadPagesHandler<'_> {
         }
     }
 
-    fn unread_from(&self, from: PageId) -> Wanted {
-        self.diary.reading.as_ref().expect("it is read").wanted(from)
+    fn unread_from(&self, (load, from): (Load, PageId)) -> (Load, Wanted) {
+        (load, self.diary.reading.as_ref().expect("it is read").wanted(load, from))
     }
 
     fn ask_for_pages(
         &mut self,
         (link, tower): (LinkId, &TowerEntry),
-        wanted: Wanted,
+        (load, wanted): (Load, Wanted),
         most_bytes: u32,
     ) {
-        let keys = self.diary_calls.keys(&self.settings.seed);
+        let keys = self.diary_calls.keys_to(load, &self.settings.seed);
         let (diary, proof) = (keys.name(), keys.reading_proof(tower));
         let read = DiaryRequest::Read { diary, proof, wanted, most_bytes };
         self.effects
@@ -124,8 +141,7 @@ impl ReadPagesHandler<'_> {
             reader.fail(link, now_ms);
             return self.effects.output(Output::Close { link });
         };
-        reader.on_excerpt(link, next, now_ms);
-        if next.is_none() {
+        if reader.on_excerpt(link, next, now_ms) {
             self.effects.output(Output::Close { link });
             self.diary.finish_tower(tower);
         }
@@ -136,7 +152,7 @@ impl ReadPagesHandler<'_> {
     fn take_excerpt(
         &mut self,
         tower: TowerId,
-        stage: Stage,
+        (load, stage): (Load, Stage),
         Excerpt { pages, next }: Excerpt,
     ) -> Option<Option<PageId>> {
         let group = self.directory.tower(tower)?.group;
@@ -149,8 +165,11 @@ impl ReadPagesHandler<'_> {
             self.diary.store_read_pages();
         }
         for page in &pages {
-            let entries = self.diary_calls.keys(&self.settings.seed).open(page)?;
-            self.diary.add_read_page(page, entries, group)?;
+            let entries = self.diary_calls.keys_to(load, &self.settings.seed).open(page)?;
+            match load {
+                Load::Page => self.diary.add_read_page(page, entries, group)?,
+                Load::Docket => self.diary.add_read_docket(page, entries)?,
+            }
         }
         let last = pages.last().map(|page| page.id).filter(|&last| last >= from);
         next.is_none_or(|next| last.is_some_and(|last| last < next)).then_some(next)

@@ -10,6 +10,7 @@ use tallyfern_wire::{GroupId, codec};
 
 use crate::borrows::ReadPagesHandler;
 use crate::io::{LinkId, Output};
+use crate::parts::diary::calls::Load;
 use crate::parts::diary::overtaking::Overtaking;
 use crate::parts::diary::reader::Stage;
 use crate::records::home::Home;
@@ -68,7 +69,7 @@ impl ReadPagesHandler<'_> {
             }
         }
         let calls = &mut self.diary_calls.overtaking.calls;
-        if let Some((link, tower, from)) = calls.take_turn(self.context, self.effects) {
+        if let Some((link, tower, (_, from))) = calls.take_turn(self.context, self.effects) {
             let tower = directory.tower(tower).expect("towers keep their numbers");
             let most_bytes = calls.portion_bytes();
             self.ask_from((link, tower), from, most_bytes);
@@ -105,7 +106,7 @@ impl ReadPagesHandler<'_> {
     }
 
     fn ask_from(&mut self, call: (LinkId, &TowerEntry), from: PageId, most_bytes: u32) {
-        self.ask_for_pages(call, Wanted::new(from, &PageSet::default()), most_bytes);
+        self.ask_for_pages(call, (Load::Page, Wanted::new(from, &PageSet::default())), most_bytes);
     }
 
     fn on_no_later_page(&mut self) {
@@ -123,7 +124,7 @@ impl ReadPagesHandler<'_> {
 
     pub fn on_later_pages(&mut self, link: LinkId, bytes: &[u8]) {
         let (now_ms, calls) = (self.context.now_ms(), &mut self.diary_calls.overtaking.calls);
-        let Some((tower, stage)) = calls.call_on(link) else { return };
+        let Some((tower, (_, stage))) = calls.call_on(link) else { return };
         if calls.take_greeting(link, now_ms) {
             self.take_directory().on_towers_greeting(bytes);
             if self.diary_calls.overtaking.calls.end_if_redirected(link, &self.directory) {
@@ -138,7 +139,7 @@ impl ReadPagesHandler<'_> {
         };
         let overtaking = &mut self.diary_calls.overtaking;
         match next {
-            Some(next) => overtaking.calls.on_excerpt(link, next, now_ms),
+            Some(next) => _ = overtaking.calls.on_excerpt(link, next, now_ms),
             None => overtaking.calls.fail(link, now_ms),
         }
         if next == Some(None) {

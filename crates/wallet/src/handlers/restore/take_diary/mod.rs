@@ -144,7 +144,8 @@ impl TakeDiaryHandler<'_> {
             if is_undecided && !is_whole && (is_broken_off || home.is_none()) {
                 ids.extend(told.payment.order_id().map(OrderId::Payment));
             } else {
-                self.recall_payment((told.payment, told.dating), home, as_left, &mut history);
+                let told = (told.payment, told.dating, told.is_docketed);
+                self.recall_payment(told, home, as_left, &mut history);
             }
         }
         transfers.for_each(|it| self.recall_transfer(it));

@@ -101,7 +101,7 @@ impl TakeDiaryHandler<'_> {
     /// `home` is its line here and the last state that the diary has of that, if the wallet follows it.
     pub(super) fn recall_payment(
         &mut self,
-        (mut told, mut dating): (Payment, Dating),
+        (mut told, mut dating, is_docketed): (Payment, Dating, bool),
         home: Option<(Line, StateNumber)>,
         channels: &[RecalledChannel],
         history: &mut History,
@@ -139,7 +139,7 @@ impl TakeDiaryHandler<'_> {
             if has_rival {
                 self.end_rival_of(&told);
             }
-            let is_news = told.reach() != told_reach || has_rival;
+            let is_news = told.reach() != told_reach || has_rival || is_docketed;
             // While its hold stands, it is written before it is shown. The phone may be lost in between.
             return self.enter(None, told, Some(&dating), is_news || is_held_delivery);
         };

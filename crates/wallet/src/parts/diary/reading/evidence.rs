@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfern_wire::backup::MAX_BACKUP_CHANNELS;
-use tallyfern_wire::diary::PageSet;
+use tallyfern_wire::diary::{PageId, PageSet};
 use tallyfern_wire::{Amount, PaymentHash, RelayId, StateNumber, Tag};
 
 use super::Reading;
@@ -42,6 +42,14 @@ impl Reading {
         let unassured = self.pages.last_of_runs().filter(|it| !self.is_assured(it.volume));
         let ends = self.in_turn.last_of_runs().chain(unassured);
         ends.filter(|it| it.volume < before).for_each(|it| seen.need(it));
+        // A docket has let earlier ones go for these pages, and more towers may have it than them.
+        for (volume, entry) in self.kept().filter(|it| it.0 < before) {
+            if let Entry::Docket(docket) = entry
+                && let Some(number) = docket.first_unstored.checked_sub(1)
+            {
+                seen.need(PageId { volume, number });
+            }
+        }
         // A restore by 0.7.0 that found no diary kept no note of whether the words had been used.
         let first = self.pages.last_of_runs().next().map_or(0, |it| it.volume);
         if (1..before).contains(&first) && !self.is_assured(first) && !self.has_let_go() {

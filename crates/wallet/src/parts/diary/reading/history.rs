@@ -1,14 +1,16 @@
 //! The lines of the history that the pages of all volumes add up to.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
 use tallyfern_wire::{PaymentHash, Tag};
 
 use super::{Place, Reading};
-use crate::parts::diary::entry::{ChannelStage, Entry, Progress, Subject};
+use crate::parts::diary::entry::{Begun, ChannelStage, Entry, Progress, Step, Subject};
 use crate::records::accepted::Accepted;
 use crate::records::home::Line;
+use crate::records::incoming::IncomingStage;
 use crate::records::joining::Reach;
 use crate::records::payment::Payment;
 use crate::records::revision::Revision;
@@ -34,6 +36,8 @@ pub(crate) struct RecalledPayment<'a> {
     /// The one whose writer has named its channel's line.
     pub volume: u64,
     pub dating: Dating<'a>,
+    /// Only a docket says that it is received. Its phone may have been lost before it showed that.
+    pub is_docketed: bool,
     /// Its place in the history, likewise.
     first: u64,
     /// The last volume that has told of this claim's end.
@@ -67,6 +71,7 @@ impl RecalledPayment<'_> {
         }
         if joined.reach() == later.payment.reach() {
             self.ended_in = later.ended_in;
+            self.is_docketed = later.is_docketed;
         }
         self.payment = joined;
     }
@@ -91,6 +96,43 @@ impl Reading {
         })
     }
 
+    /// The terms in an entry, unless another entry has them too.
+    fn terms_in<'a>(&self, volume: u64, entry: &'a Entry) -> Option<(u64, u64, Cow<'a, Begun>)> {
+        match *entry {
+            Entry::Payment(number, began_s, ref begun) => {
+                Some((number, began_s, Cow::Borrowed(begun)))
+            }
+            Entry::Docket(ref docket) => {
+                let got = docket.payments.first()?;
+                let is_alone = self.get(volume, Subject::Payment(got.number)).is_none();
+                is_alone.then(|| (got.number, docket.began_s, Cow::Owned(got.begun())))
+            }
+            _ => None,
+        }
+    }
+
+    /// The payments that some volume has as refunded. A relay that lies can file a docket after that.
+    fn refunded(&self) -> BTreeSet<PaymentHash> {
+        let refunded = self.kept().filter_map(|(volume, entry)| {
+            let Entry::Payment(number, _, begun) = entry else { return None };
+            let progress = self.progress((volume, *number))?;
+            let is_debt = |it| {
+                matches!(it, Step::Claimed { stage: IncomingStage::Lapsed, settled: true, .. })
+            };
+            is_debt(progress.step).then(|| begun.face().hash)
+        });
+        refunded.collect()
+    }
+
+    /// What a docket says of a payment of which the diary has no end.
+    fn docketed(&self, place: Place, refunded: &BTreeSet<PaymentHash>) -> Option<Progress> {
+        let Entry::Docket(docket) = self.get(place.0, Subject::Docket(place.1))? else {
+            return None;
+        };
+        let got = docket.payments.first().filter(|it| !refunded.contains(&it.preimage().hash()))?;
+        self.progress(place).is_none_or(|it| !it.step.is_proved()).then(|| got.progress())
+    }
+
     fn names_line(&self, volume: u64, line: Line) -> bool {
         let at = |index| (volume, Subject::Channel((line, index)));
         self.entries.range(at(0)..=at(u32::MAX)).next().is_some()
@@ -109,9 +151,11 @@ impl Reading {
     /// `own` volume only repeats what it has.
     pub fn payments_before(&self, own: Option<u64>) -> Vec<(Place, RecalledPayment<'_>)> {
         let (mut all, mut places) = (BTreeMap::<_, Vec<RecalledPayment>>::new(), Vec::new());
+        let refunded = self.refunded();
         for (volume, entry) in self.kept().filter(|it| own.is_none_or(|own| it.0 < own)) {
-            let &Entry::Payment(number, began_s, ref begun) = entry else { continue };
-            let Some(progress) = self.progress((volume, number)) else { continue };
+            let Some((number, began_s, begun)) = self.terms_in(volume, entry) else { continue };
+            let docketed = self.docketed((volume, number), &refunded);
+            let Some(progress) = docketed.or(self.progress((volume, number))) else { continue };
             let first = places.len() as u64;
             let Some(mut payment) = begun.payment(first, progress) else { continue };
             if let Some(Entry::Ticket(_, ticket)) = self.get(volume, Subject::Ticket(number)) {
@@ -131,7 +175,8 @@ impl Reading {
             let at = payment.place_among(open.filter(|(_, it)| it.may_become(&payment)));
             let (dating, ended_in) =
                 (self.dating((volume, number), began_s), payment.ends_claim().then_some(volume));
-            let told = RecalledPayment { payment, volume, dating, first, ended_in };
+            let is_docketed = docketed.is_some();
+            let told = RecalledPayment { payment, volume, dating, is_docketed, first, ended_in };
             match at {
                 Some(at) => lines[at].join(told),
                 None => lines.push(told),

@@ -1,0 +1,172 @@
+//! Getting dockets onto a claim's quorum of towers, and showing their payments as received (R5).
+//!
+//! Usually the relay files them, which costs the phone no round trip. Otherwise the phone sends its own.
+
+use std::collections::BTreeMap;
+
+use tallyfern_wire::diary::DiaryPage;
+use tallyfern_wire::docket::{Docket, DocketPage, GatedPage};
+use tallyfern_wire::envelope::Attestation;
+use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::{GroupId, PaymentHash, TowerId};
+
+use super::write_pages::SLOW_PAGE_BYTES;
+use crate::borrows::WritePagesHandler;
+use crate::io::{LinkId, Output};
+use crate::parts::diary::calls::Load;
+use crate::parts::diary::courier::{Errand, Result};
+use crate::parts::diary::dockets::filing::{AT_ONCE, Filing};
+use crate::parts::diary::dockets::{DocketEntry, Docketed};
+use crate::parts::diary::entry::Entry;
+use crate::parts::diary::keys::MAX_ENTRY_BYTES;
+use crate::parts::towers::SentReveal;
+use crate::parts::towers::route::Route;
+use crate::records::incoming::Incoming;
+
+impl WritePagesHandler<'_> {
+    pub fn file_dockets(&mut self) {
+        let (reveal, awaiting) =
+            (self.towers.take_sent_reveal(), self.incoming.select(Incoming::awaits_docket));
+        if self.ownership.read_only().is_some() {
+            // No restore goes by what a read-only file has shown.
+            return awaiting.iter().for_each(|hash| self.end_claim().show_received(hash));
+        } else if !self.backups().keeps_diary() || self.diary.writer.ticket().is_none() {
+            return;
+        }
+        let (session, now_ms) = (self.carrying_session(), self.context.now_ms());
+        let answered_by_ms = now_ms + self.relayed_page_patience_ms();
+        let filing = &mut self.diary_calls.filing;
+        filing.courier.tend(now_ms, session);
+        filing.follow(&self.incoming, now_ms, answered_by_ms);
+        if let Some((reveal, session)) = reveal.zip(session).filter(|_| !filing.is_in_diary()) {
+            self.hand_dockets_over(reveal, session);
+        }
+        if !awaiting.is_empty() {
+            self.seal_own_dockets(&awaiting);
+            self.send_own_dockets(session);
+        }
+        let courier = &mut self.diary_calls.filing.courier;
+        courier.tend(now_ms, session).inspect(|&ms| _ = self.effects.is_due(self.context, ms));
+        let idle = courier.take_idle_links();
+        idle.into_iter().for_each(|link| self.effects.output(Output::Close { link }));
+    }
+
+    fn hand_dockets_over(&mut self, reveal: SentReveal, session: LinkId) {
+        let SentReveal { request: upload, group, key, payments } = reveal;
+        let mut end = 0;
+        for part in self.split(&payments).into_iter().take(AT_ONCE) {
+            let places = (end, end + part.len() as u16);
+            let (page, payments) = self.seal_docket(part);
+            let errand = Errand {
+                page: page.id,
+                subject: page.subject(),
+                group,
+                route: Route::default(),
+                through: Some(session),
+                is_notice: false,
+                until_ms: None,
+                findings: BTreeMap::new(),
+            };
+            let request = self.diary_calls.filing.courier.add(errand, self.context.now_ms());
+            self.diary_calls.filing.add(page.clone(), payments, Some(request));
+            let keys = self.diary_calls.keys_of(Load::Docket, &self.settings.seed);
+            let page = keys.upload(page, self.directory.group(group));
+            let page = DocketPage::Gated(GatedPage::seal((upload, key), places, &page));
+            self.link.talk().say_wrapped(&ToRelay::Docket(Docket { request, group, page }.into()));
+            end = places.1;
+        }
+    }
+
+    fn seal_own_dockets(&mut self, awaiting: &[PaymentHash]) {
+        let filing = &self.diary_calls.filing;
+        let ((covered, until_ms), places) =
+            (filing.covered(self.context.now_ms()), filing.free_places());
+        until_ms.inspect(|&at_ms| _ = self.effects.is_due(self.context, at_ms));
+        let is_bare =
+            |hash: &&_| self.incoming.numbered(hash).is_some_and(|it| !covered.contains(&it.0));
+        let bare = Vec::from_iter(awaiting.iter().filter(is_bare).copied());
+        for part in self.split(&bare).into_iter().take(places) {
+            let (page, payments) = self.seal_docket(part);
+            self.diary_calls.filing.add(page, payments, None);
+        }
+    }
+
+    fn send_own_dockets(&mut self, session: Option<LinkId>) {
+        let (unsent, courier) =
+            (self.diary_calls.filing.unsent(), &self.diary_calls.filing.courier);
+        let route = courier.route();
+        if unsent.is_empty() || !self.effects.is_due(self.context, courier.not_before_ms()) {
+            return;
+        }
+        let group = route.group(&self.docket_groups());
+        let ahead = unsent.iter().map(|it| it.sealed.len()).sum();
+        for page in unsent {
+            self.send_load((Load::Docket, page), (group, route), session, Some(ahead));
+        }
+    }
+
+    /// The group that has taken the claim comes first, as it has just had a quorum.
+    fn docket_groups(&mut self) -> Vec<GroupId> {
+        if self.diary_calls.filing.is_in_diary() || self.channels.home.is_none() {
+            let order = self.diary_groups();
+            return self.diary.writer.groups_in_turn(order);
+        }
+        let mut order = self.heights().group_order();
+        let offset = self.towers.routing.route().offset() % order.len();
+        order.rotate_left(offset);
+        order
+    }
+
+    fn split(&self, payments: &[PaymentHash]) -> Vec<Vec<Docketed>> {
+        let claims = payments.iter().map(|it| self.incoming.numbered(it).expect("it is open"));
+        // A larger page is padded by more.
+        let is_slow = self.link.slow_round_trip_ms().is_some();
+        let most_bytes = if is_slow { SLOW_PAGE_BYTES } else { MAX_ENTRY_BYTES };
+        DocketEntry::split(claims.map(Docketed::of).collect(), most_bytes)
+    }
+
+    fn seal_docket(&mut self, payments: Vec<Docketed>) -> (DiaryPage, Vec<(u64, PaymentHash)>) {
+        let named = payments.iter().map(|it| (it.number, it.preimage().hash())).collect();
+        let (writer, filing) = (&self.diary.writer, &self.diary_calls.filing);
+        let entry = Entry::Docket(DocketEntry {
+            page: writer.next_page().number,
+            first_unstored: writer.first_unstored().number,
+            began_s: self.context.date_ms() / 1000,
+            payments,
+        });
+        let ids = (!filing.is_in_diary()).then(|| self.diary.take_docket_ids(filing.open_ids()));
+        let (keys, nonce) = (
+            self.diary_calls.keys_of(Load::Docket, &self.settings.seed),
+            self.effects.draw_bytes(),
+        );
+        let page = match ids {
+            Some(ids) => keys.seal(ids, &[entry], nonce),
+            None => self.diary.seal_ahead(keys, nonce, entry),
+        };
+        (page, named)
+    }
+
+    pub fn on_docket_attestation(&mut self, number: u32, tower: TowerId, answer: &Attestation) {
+        let result = self.count_answer(Load::Docket, number, tower, answer);
+        let filing = &mut self.diary_calls.filing;
+        match result {
+            Some(Result::Stored(page, ..)) => {
+                if !filing.is_in_diary() {
+                    self.diary.note_shown_by(page);
+                }
+                for (number, hash) in filing.take(page) {
+                    self.end_claim().on_docketed(number, &hash);
+                }
+            }
+            Some(Result::Full) if !filing.is_in_diary() => {
+                let links = std::mem::replace(filing, Filing::in_diary()).courier.into_links();
+                links.for_each(|link| self.effects.output(Output::Close { link }));
+            }
+            // Another copy of the wallet has used its id, so its payments get a new one.
+            Some(Result::Taken) => {
+                filing.courier.errand(number).map(|it| it.page).inspect(|&it| _ = filing.take(it));
+            }
+            Some(Result::Full) | None => {}
+        }
+    }
+}
