@@ -13,6 +13,12 @@ use crate::{GroupId, codec};
 /// A relay keeps so many of a session's dockets. Half of them hold a full state's payments.
 pub const MAX_DOCKETS: usize = 32;
 
+/// Stands for the upload of a reveal that is not gated, as the phone has reached its towers by itself.
+pub const NO_UPLOAD: u32 = 0;
+
+/// Such a reveal's claim record is stored already, so its dockets need keep no secret.
+pub const NO_GATE: Secret = Secret([0; 32]);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Docket {
     /// Dockets have request numbers of their own.

@@ -11,7 +11,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyfern_channel::Channel;
 use tallyfern_wire::codec;
-use tallyfern_wire::phone::{Hello, Offer, ToRelay};
+use tallyfern_wire::docket::DocketPage;
+use tallyfern_wire::phone::{Hello, Offer, ToPhone, ToRelay};
 
 pub use colluder::Colluder;
 pub use forger::Forger;
@@ -58,6 +59,19 @@ impl World {
             }
             Action::Pass
         });
+    }
+
+    /// The relay passes no verdict on to the phone, and files none of the dockets that wait for one.
+    pub fn withhold_verdicts(&mut self, ends: (Party, Party)) {
+        self.rewrite(ends, |all| all.retain(|it| !matches!(it, ToPhone::Verdict(..))));
+        self.withhold_dockets(ends);
+    }
+
+    /// The relay still carries those that the phone sends once it has their verdicts.
+    pub fn withhold_dockets(&mut self, (relay, phone): (Party, Party)) {
+        let is_gated =
+            |it: &ToRelay| matches!(it, ToRelay::Docket(it) if matches!(it.page, DocketPage::Gated(_)));
+        self.rewrite((phone, relay), move |all| all.retain(|it| !is_gated(it)));
     }
 
     /// Lets `change` at each offer that the phone makes, in a hello or after it.

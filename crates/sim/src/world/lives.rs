@@ -7,9 +7,10 @@ use tallyfern_tower::Store;
 use tallyfern_wallet::phone::Status;
 use tallyfern_wallet::{FundsError, HandoverError, Mark, Wallet};
 use tallyfern_wire::crypto::VerifyKey;
-use tallyfern_wire::diary::{DiaryKey, DiaryName};
+use tallyfern_wire::diary::{DiaryKey, DiaryName, DiaryRequest};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::policy::Policy;
+use tallyfern_wire::tower::ToTower;
 use tallyfern_wire::{Amount, codec};
 
 use super::World;
@@ -63,20 +64,32 @@ impl World {
 
     /// No tower has a page of the wallet's any more, as if its phone had last run before 0.7.0.
     pub fn erase_diary(&mut self, phone: usize) {
-        self.erase_at_towers([&b"J"[..], &self.diary_name(phone).0].concat());
+        for kind in ["diary", "dockets"] {
+            self.erase_at_towers([&b"J"[..], &self.diary_name(phone, kind).0].concat());
+        }
     }
 
     /// As if the phone had been lost before that page left it.
     pub fn erase_last_page(&mut self, phone: usize) {
-        let prefix = [&b"P"[..], &[u8::MAX; 5], &self.diary_name(phone).0[..16]].concat();
+        let prefix = [&b"P"[..], &[u8::MAX; 5], &self.diary_name(phone, "diary").0[..16]].concat();
         let pages = prefix.clone()..[prefix, vec![u8::MAX]].concat();
         let all = self.env.tower_stores.values().flat_map(|it| it.range(pages.clone()));
         let last = all.map(|it| it.expect("it is in memory").0.to_vec()).max();
         self.erase_at_towers(last.expect("it has a diary"));
     }
 
-    fn diary_name(&self, phone: usize) -> DiaryName {
-        let root = self.env.shape.seed_of(Party::Phone(phone)).derive("diary", &[]);
+    /// Tells whether a message to a tower has a docket of one of today's phones.
+    pub fn docket_test(&self) -> impl Fn(&ToTower) -> bool + Clone + use<> {
+        let phones = 0..self.env.shape.phones;
+        let names = Vec::from_iter(phones.map(|phone| self.diary_name(phone, "dockets")));
+        move |message| {
+            let ToTower::Diary(request) = message else { return false };
+            matches!(&**request, DiaryRequest::Write { upload, .. } if names.contains(&upload.diary))
+        }
+    }
+
+    fn diary_name(&self, phone: usize, kind: &str) -> DiaryName {
+        let root = self.env.shape.seed_of(Party::Phone(phone)).derive(kind, &[]);
         DiaryKey::new(root.derive("key", &[])).name()
     }
 

@@ -51,7 +51,7 @@ fn overhear_letters(world: &mut World) -> Rc<RefCell<Vec<Letter>>> {
 
 fn hide_verdicts(world: &mut World) {
     let ends = (RELAY, Party::Phone(PAYEE));
-    world.rewrite(ends, |all| all.retain(|it| !matches!(it, ToPhone::Verdict(..))));
+    world.withhold_verdicts(ends);
 }
 
 fn lock_of(face: Face) -> ClaimLock {
@@ -577,6 +577,9 @@ fn hand_back_and_restore(has_older_file: bool, revoked: Option<usize>) {
     world.wake(PAYEE);
     world.run_for(1000);
     assert!(say(&mut world.env, RELAY, phone, &ToPhone::Verdict(hash, Verdict::Refunded(token))));
+    // The relay is a forger by now, so the page with the lapse goes to the towers directly.
+    world.run_for(200);
+    wait(&mut world, |world| world.wallet(PAYEE).is_diary_stored());
     let repaid = vec![Repayment { hash, amount: AMOUNT, by: Side::Guest }];
     assert!(put_to_phone(&mut world, &forger, Changes { repaid, ..Changes::default() }));
     assert_eq!((world.wallet(PAYEE).balance().channel, received(&world, PAYEE)), (START, 0));

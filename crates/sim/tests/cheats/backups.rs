@@ -270,9 +270,7 @@ fn claimed_with_no_verdict() -> (World, PaymentSecret) {
     let mut world = world();
     hold(&mut world, FAR);
     let secret = payment_secret(&world, PAYER, 0);
-    world.rewrite((RELAY, Party::Phone(PAYEE)), |all| {
-        all.retain(|it| !matches!(it, ToPhone::Verdict(..)));
-    });
+    world.withhold_verdicts((RELAY, Party::Phone(PAYEE)));
     visit(&mut world, PAYEE);
     world.remove_taps();
     (world, secret)
@@ -310,9 +308,7 @@ fn the_diarys_amount_stands_against_a_larger_letter_in_a_backup() {
 fn a_payment_that_is_pending_over_a_splice_and_an_update_is_received_after_a_restore() {
     let mut world = world();
     hold(&mut world, FAR);
-    world.rewrite((RELAY, Party::Phone(PAYEE)), |all| {
-        all.retain(|it| !matches!(it, ToPhone::Verdict(..)));
-    });
+    world.withhold_verdicts((RELAY, Party::Phone(PAYEE)));
     visit(&mut world, PAYEE);
     world.withdraw(PAYEE, 5000).unwrap();
     world.wake(PAYEE);

@@ -65,7 +65,7 @@ fn a_restored_payer_gives_no_token_for_a_hold_that_its_last_update_settled() {
     let offers = overhear_offers(&mut world, PAYER);
     hold(&mut world, FAR);
     let mut before = world.hosted_channel(PAYER);
-    world.rewrite((RELAY, payee), |all| all.retain(|it| !matches!(it, ToPhone::Verdict(..))));
+    world.withhold_verdicts((RELAY, payee));
     visit(&mut world, PAYEE);
     visit(&mut world, PAYER);
     assert!(world.wallet(PAYER).is_settled(), "the payment is delivered, and paid for");

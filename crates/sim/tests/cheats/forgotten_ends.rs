@@ -45,7 +45,7 @@ fn assert_no_token_is_given(pages: Pages) {
     let hash = payment_secret(&world, PAYER, 0).preimage().hash();
     let with_hold = world.hosted_channel(PAYER);
     let to_payee = (RELAY, Party::Phone(PAYEE));
-    world.rewrite(to_payee, |all| all.retain(|it| !matches!(it, ToPhone::Verdict(..))));
+    world.withhold_verdicts(to_payee);
     world.rewrite((RELAY, PHONE), |all| all.retain(|it| !matches!(it, ToPhone::Step(_))));
     world.rewrite((PHONE, RELAY), move |all| {
         all.retain(|it| carries_pages || !matches!(it, ToRelay::Page { .. }))

@@ -11,6 +11,7 @@ mod cycled_timeouts;
 mod cycling;
 mod defences;
 mod denied_claims;
+mod dockets;
 mod drains;
 mod ended;
 mod false_backups;

@@ -105,7 +105,7 @@ fn a_payment_in_two_published_locks_is_not_given_away_for_the_smaller() {
 fn a_payment_that_is_settled_is_not_shown_as_lapsed_for_another_lock_with_its_hash() {
     let mut world = world();
     let expiry = hold(&mut world, FAR);
-    world.rewrite((RELAY, PHONE), |all| all.retain(|it| !matches!(it, ToPhone::Verdict(..))));
+    world.withhold_verdicts((RELAY, PHONE));
     let forger = forger(&mut world, PAYEE);
     world.wake(PAYEE);
     let changes = intended(&mut world, &forger);

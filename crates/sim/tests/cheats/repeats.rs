@@ -128,7 +128,7 @@ fn a_locked_letter_that_is_received_in_the_next_channel_meanwhile_opens_no_lock(
     let settling = Changes { claim_end: Some(ClaimEnd::Settled), ..Changes::default() };
     assert!(put_to_phone(&mut world, &next, settling));
     tell(&mut world, ToPhone::Verdict(early.face.hash, Verdict::Delivered));
-    assert!(shows(&world, PAYEE, is_received));
+    wait(&mut world, |world| shows(world, PAYEE, is_received));
 
     tell(&mut world, ToPhone::LockedLetter(late.face.hash, Some(late.clone().into())));
     assert_eq!(claims(&world), 1, "a state's locks are opened all or none");
@@ -183,6 +183,7 @@ fn a_payer_cannot_push_its_payees_receipts_out() {
     for phone in [PHONE, Party::Phone(PAYER)] {
         world.rewrite((RELAY, phone), move |all| all.retain(|it| !is_verdict(it)));
     }
+    world.withhold_dockets((RELAY, PHONE));
     world.rewrite((Party::Phone(PAYER), RELAY), |all: &mut Vec<ToRelay>| all.clear());
     visit(&mut world, PAYEE);
     world.wake(PAYER);

@@ -15,6 +15,7 @@ const PHONE: Party = Party::Phone(PAYEE);
 fn hide_verdicts(world: &mut World) {
     let is_true = |it: &ToPhone| matches!(it, ToPhone::Verdict(_, Verdict::Delivered));
     world.rewrite((RELAY, PHONE), move |all| all.retain(|it| !is_true(it)));
+    world.withhold_dockets((RELAY, PHONE));
 }
 
 /// The lost phone has shown it as received, and the relay has the payer's refund token.
@@ -37,9 +38,10 @@ fn call_it_refunded_after_a_restore(is_paid_on_chain: bool) {
     assert!(!shows(&world, PAYEE, is_received));
 
     world.remove_taps();
-    world.rewrite((PHONE, RELAY), |all: &mut Vec<ToRelay>| all.clear());
+    world.rewrite((PHONE, RELAY), |all| all.retain(|it| matches!(it, ToRelay::Docket(_))));
     for tower in TOWERS {
-        world.rewrite((PHONE, tower), |all: &mut Vec<ToTower>| all.clear());
+        let is_docket = world.docket_test();
+        world.rewrite((PHONE, tower), move |all| all.retain(&is_docket));
     }
     assert!(say(&mut world.env, RELAY, PHONE, &ToPhone::Verdict(hash, Verdict::Delivered)));
     wait(&mut world, |world| shows(world, PAYEE, is_received));
@@ -111,7 +113,6 @@ fn a_restored_payee_keeps_what_the_chain_has_paid_it_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "a payment that was received has lapsed")]
 fn a_restored_payee_keeps_what_it_had_received_with_no_page() {
     call_it_refunded_after_a_restore(false);
 }

@@ -252,8 +252,9 @@ fn a_late_payee_claims_once_its_relay_shows_that_it_has_the_preimage() {
     world.wake(PAYEE);
     wait(&mut world, |world| shows(world, PAYEE, is_pending));
     wake_to_an_untaken_lock(&mut world, expiry);
-    assert!(shows(&world, PAYEE, is_received));
     assert_eq!(coins(&world, PAYEE), START + AMOUNT);
+    TOWERS.into_iter().for_each(|tower| world.start(tower, tallyfern_sim::Disk::Kept));
+    wait(&mut world, |world| shows(world, PAYEE, is_received));
 }
 
 #[test]

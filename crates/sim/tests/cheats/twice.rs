@@ -59,7 +59,7 @@ fn a_hold_that_stands_in_a_closed_channel_is_not_signed_again_in_the_next() {
 fn a_repayment_that_a_close_has_made_is_not_signed_again_in_the_next_channel() {
     let (mut world, phone) = (world(), Party::Phone(PAYEE));
     let hide_verdicts = |world: &mut World| {
-        world.rewrite((RELAY, phone), |all| all.retain(|it| !matches!(it, ToPhone::Verdict(..))));
+        world.withhold_verdicts((RELAY, phone));
     };
     hold(&mut world, FAR);
     let hash = payment_secret(&world, PAYER, 0).preimage().hash();
@@ -75,6 +75,8 @@ fn a_repayment_that_a_close_has_made_is_not_signed_again_in_the_next_channel() {
     world.wake(PAYEE);
     intended(&mut world, &first);
     assert!(say(&mut world.env, RELAY, phone, &ToPhone::Verdict(hash, Verdict::Refunded(token))));
+    world.run_for(200);
+    wait(&mut world, |world| world.wallet(PAYEE).is_diary_stored());
     let repaid = vec![Repayment { hash, amount: AMOUNT, by: Side::Guest }];
     let repay = Changes { repaid, ..Changes::default() };
     first.state().spoil = |step| step.revocation = None;

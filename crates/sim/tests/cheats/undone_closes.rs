@@ -47,7 +47,7 @@ fn a_replayed_letter_is_declined_after_a_reorg_of_one_block() {
     hold(&mut world, FAR);
     let told = overhear(&mut world, (RELAY, PHONE));
     // The payment is shown only once its channel has ended.
-    world.rewrite((RELAY, PHONE), |all| all.retain(|it| !matches!(it, ToPhone::Verdict(..))));
+    world.withhold_verdicts((RELAY, PHONE));
     visit(&mut world, PAYEE);
     close_over_a_reorg(&mut world);
     world.remove_taps();

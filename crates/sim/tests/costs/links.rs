@@ -30,8 +30,8 @@ fn servers_send_no_more_frames_for_a_payment_than_their_best_so_far() {
         payments,
         &[
             ("frames between relays", to_peers, 4.25),
-            ("frames to towers", to_towers, 21.0),
-            ("frames from towers", from_towers, 18.6),
+            ("frames to towers", to_towers, 23.5),
+            ("frames from towers", from_towers, 21.1),
             ("frames between towers", to_mates, 14.1),
         ],
     );

@@ -67,13 +67,13 @@ fn towers_do_no_more_for_a_payment_than_their_best_so_far() {
         &[
             ("questions to towers", sent.questions, 2.1),
             ("uploads to towers", sent.uploads, 10.5),
-            ("pages to towers", sent.pages, 10.5),
+            ("pages to towers", sent.pages, 13.0),
             ("grants to towers", sent.grants, 0.0),
-            ("bytes to towers", sent.bytes, 17_000.0),
-            ("reads of towers' stores", reads, 19.5),
-            ("rows that towers write", rows, 72.0),
-            ("bytes that towers write", bytes, 17_900.0),
-            ("allocations of towers for their inputs", ALLOCATIONS.get(), 510.0),
+            ("bytes to towers", sent.bytes, 18_300.0),
+            ("reads of towers' stores", reads, 24.4),
+            ("rows that towers write", rows, 82.0),
+            ("bytes that towers write", bytes, 19_500.0),
+            ("allocations of towers for their inputs", ALLOCATIONS.get(), 565.0),
         ],
     );
 }

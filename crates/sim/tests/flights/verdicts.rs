@@ -21,7 +21,8 @@ fn missing_verdicts(batches: usize, closes: bool) -> World {
     world.wake(PAYEE);
     let is_deaf = Rc::new(Cell::new(false));
     let seen = is_deaf.clone();
-    world.rewrite(DOWN, move |all| all.retain(|it| !(seen.get() && is_verdict(it))));
+    let is_news = |it: &_| is_verdict(it) || matches!(it, ToPhone::DocketAttestation { .. });
+    world.rewrite(DOWN, move |all| all.retain(|it| !(seen.get() && is_news(it))));
     for paid in (1..=batches).map(|it| it * BATCH) {
         (0..BATCH).for_each(|_| _ = world.pay(PAYER, PAYEE, 100, DAY).unwrap());
         wait(&mut world, |world| shown!(world, PAYER, Delivered) == paid);

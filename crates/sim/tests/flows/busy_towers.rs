@@ -85,7 +85,8 @@ fn wake_behind_backlog(world: &mut World, groups: &[GroupId], backlog_ms: u16) -
 #[test]
 fn a_payee_asks_towers_with_a_backlog_once_and_dials_none() {
     let seen = wake_behind_backlog(&mut with_a_letter(4), &[GroupId(0)], 1500);
-    assert_eq!((seen.relayed.len(), seen.direct), (2 * 4, 0));
+    // The penalty record of the claim's state follows while the docket waits.
+    assert_eq!((seen.relayed.len(), seen.direct), (3 * 4, 0));
 }
 
 #[test]
@@ -106,7 +107,8 @@ fn answers_that_take_five_seconds_still_pay_the_payee() {
         _ => Action::Pass,
     });
     world.wake(PAYEE);
-    assert!(world.run_until(15_000, |it| shown!(it, PAYEE, Received) == 1));
+    // The height, the claim record and the docket take one each.
+    assert!(world.run_until(20_000, |it| shown!(it, PAYEE, Received) == 1));
 }
 
 /// R19. It withholds the claim, and calls the first group unreached just before its 4 s are up.

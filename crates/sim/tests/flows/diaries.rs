@@ -66,11 +66,12 @@ fn restore(world: &mut World) {
 /// The pages that the phone sends from now on, by either way, with their sizes.
 fn watch_pages(world: &mut World) -> Rc<RefCell<Vec<(PageId, usize)>>> {
     let pages = Rc::new(RefCell::new(Vec::new()));
-    let seen = pages.clone();
+    let (seen, is_docket) = (pages.clone(), world.docket_test());
     world.tap(move |frame, _| {
         if matches!(frame.to, Party::Tower(0)) && !matches!(frame.from, Party::Tower(_)) {
             for message in frame.messages() {
-                if let ToTower::Diary(request) = message
+                if !is_docket(&message)
+                    && let ToTower::Diary(request) = message
                     && let DiaryRequest::Write { upload, .. } = *request
                 {
                     seen.borrow_mut().push((upload.page.id, upload.page.sealed.len()));
@@ -332,6 +333,7 @@ fn a_verdict_shares_the_page_of_its_update_unless_the_relay_withholds_either() {
         });
         hold(&mut world, OTHER, OWNER, LONG);
         let pages = watch_pages(&mut world);
+        (!has_verdict).then(|| world.withhold_dockets((RELAY, PHONE)));
         world.wake(OWNER);
         assert!(world.run_until(5000, |world| shown!(world, OWNER, Pending) == 1));
         let claiming = world.wallet(OWNER).channel().unwrap().newest_state().number;

@@ -111,7 +111,7 @@ fn a_paid_claim_does_not_lapse_in_a_restore_that_lacks_its_last_pages() {
         let stages = stages(&world);
         assert!(!stages[1..].contains(&Lapsed), "{stages:?}, with {lost} pages lost");
         if !stages.contains(&Interrupted) {
-            assert_eq!(stages, [Lapsed, Elsewhere]);
+            assert_eq!(stages, [Lapsed, Received], "its docket has it");
             assert_eq!(world.wallet(PAYEE).balance().pending, 0);
             break;
         }

@@ -41,9 +41,11 @@ fn seeds(usual: Range<u64>) -> Range<u64> {
     })
 }
 
-/// Towers still take records, and show the pages that they have.
+/// Towers still take records and dockets, and show the pages that they have.
 fn refuse_pages(world: &mut World) {
-    let is_page = |it: &ToTower| matches!(it, ToTower::Diary(it) if matches!(**it, DiaryRequest::Write { .. }));
+    let is_write = |it: &ToTower| matches!(it, ToTower::Diary(it) if matches!(**it, DiaryRequest::Write { .. }));
+    let is_docket = world.docket_test();
+    let is_page = move |it: &ToTower| is_write(it) && !is_docket(it);
     world.tap(move |frame, _| {
         if !matches!(
             (frame.from, frame.to),
@@ -51,7 +53,7 @@ fn refuse_pages(world: &mut World) {
         ) {
             return Action::Pass;
         }
-        let (pages, rest): (Vec<_>, Vec<_>) = frame.messages().into_iter().partition(is_page);
+        let (pages, rest): (Vec<_>, Vec<_>) = frame.messages().into_iter().partition(&is_page);
         if pages.is_empty() {
             return Action::Pass;
         }

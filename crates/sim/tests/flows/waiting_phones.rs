@@ -129,7 +129,7 @@ impl Watch {
     }
 }
 
-/// In the first minute of a wake. A payee that is served costs `[0, 20, 0]`.
+/// In the first minute of a wake. A payee that is served costs `[0, 24, 0]`.
 fn assert_costs_at_most(stuck: Stuck, business: Business, limits: [usize; 3]) -> World {
     let mut watch = Watch::begin(business, stuck);
     let costs = watch.cost_after(60_000);
@@ -145,7 +145,7 @@ fn assert_paid_once_mended(mut world: World) {
 
 #[test]
 fn a_payee_that_is_served_dials_no_tower_and_reads_no_chain() {
-    let world = assert_costs_at_most(Stuck::No, Business::Letter, [0, 20, 0]);
+    let world = assert_costs_at_most(Stuck::No, Business::Letter, [0, 24, 0]);
     assert_eq!(shown!(world, PHONE, Received), 1);
 }
 

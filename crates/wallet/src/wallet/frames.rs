@@ -7,6 +7,7 @@ use tallyfern_wire::phone::{ToPhone, Verdict};
 
 use crate::io::{LinkId, Output};
 use crate::parts::link::connection::Connection;
+use crate::records::incoming::Incoming;
 use crate::wallet::Wallet;
 
 impl Wallet {
@@ -193,6 +194,10 @@ impl Wallet {
 
     fn on_verdict(&mut self, hash: PaymentHash, verdict: Verdict) {
         let has_all_pages = self.parts.diary.has_all_pages();
-        self.parts.end_claim().on_verdict(hash, verdict, has_all_pages)
+        let had_lapsed = self.parts.incoming.get(&hash).is_none_or(Incoming::has_failed);
+        self.parts.end_claim().on_verdict(hash, verdict, has_all_pages);
+        if !had_lapsed && self.parts.incoming.get(&hash).is_some_and(Incoming::has_failed) {
+            self.parts.diary.note_debt(hash);
+        }
     }
 }

@@ -7,7 +7,7 @@ use tallyfern_wire::diary::PageUpload;
 use tallyfern_wire::docket::{GatedPage, MAX_DOCKETS};
 use tallyfern_wire::envelope::Finding;
 use tallyfern_wire::tower::Ticket;
-use tallyfern_wire::{GroupId, PaymentHash};
+use tallyfern_wire::{GroupId, PaymentHash, Preimage};
 
 use crate::io::TurnNumber;
 
@@ -22,10 +22,10 @@ pub(crate) struct Dockets {
     awaited: VecDeque<(u32, usize)>,
 }
 
-pub(crate) struct Reveal {
-    pub upload: u32,
-    pub key: Secret,
-    pub payments: Vec<PaymentHash>,
+struct Reveal {
+    upload: u32,
+    key: Secret,
+    payments: Vec<PaymentHash>,
 }
 
 /// Where a docket goes, and who has paid for it.
@@ -63,8 +63,9 @@ impl Dockets {
         push_bounded(&mut self.gated, (filing, page));
     }
 
-    pub fn on_reveal(&mut self, reveal: Reveal) {
-        self.reveal = Some(reveal);
+    pub fn on_reveal(&mut self, (upload, key): (u32, Secret), preimages: &[Preimage]) {
+        let payments = preimages.iter().map(Preimage::hash).collect();
+        self.reveal = Some(Reveal { upload, key, payments });
     }
 
     /// Those whose payments are all delivered by this `turn`.

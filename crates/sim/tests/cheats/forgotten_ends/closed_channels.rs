@@ -11,7 +11,7 @@ fn a_delivery_that_is_shown_in_a_closed_channel_with_no_towers_is_not_undone() {
     let hash = payment_secret(&world, PAYER, 0).preimage().hash();
     let with_hold = world.hosted_channel(PAYER);
     let to_payee = (RELAY, Party::Phone(PAYEE));
-    world.rewrite(to_payee, |all| all.retain(|it| !matches!(it, ToPhone::Verdict(..))));
+    world.withhold_verdicts(to_payee);
     world.rewrite((RELAY, PHONE), |all| all.retain(|it| !matches!(it, ToPhone::Step(_))));
     world.rewrite((PHONE, RELAY), |all| all.retain(|it| !matches!(it, ToRelay::Page { .. })));
     [PAYEE, PAYER].into_iter().for_each(|phone| visit(&mut world, phone));

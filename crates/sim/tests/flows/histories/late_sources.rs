@@ -5,7 +5,6 @@ use std::cell::Cell;
 use tallyfern_sim::{Action, Frame, Party, Shape, World};
 use tallyfern_wallet::{Direction, IncomingStage};
 use tallyfern_wire::diary::DiaryRequest;
-use tallyfern_wire::phone::ToPhone;
 use tallyfern_wire::tower::ToTower;
 
 use crate::common::publish_hosted;
@@ -38,9 +37,7 @@ fn a_claim_that_only_a_late_backup_proves_is_received() {
             if is_page && copies.get() > 3 * pages { Action::Drop } else { Action::Pass }
         });
         // While it is pending, each state's receipt vouches for it.
-        world.rewrite((Party::Replica(0, 0), Party::Phone(OWNER)), |all| {
-            all.retain(|it| !matches!(it, ToPhone::Verdict { .. }))
-        });
+        world.withhold_verdicts((Party::Replica(0, 0), Party::Phone(OWNER)));
         world.wake(OWNER);
         assert!(world.run_until(30_000, |it| shown!(it, OWNER, Pending) == 1));
         world.run_for(1000);

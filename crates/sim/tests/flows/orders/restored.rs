@@ -36,6 +36,29 @@ fn a_trader_whose_diary_is_unread_collects_nothing_for_an_order() {
 }
 
 #[test]
+fn an_order_is_paid_once_though_its_trader_is_lost_with_no_page_and_its_relay_hides_the_payment() {
+    let (mut world, phone, relay) = (world(), Party::Phone(TRADER), Party::Replica(1, 0));
+    buy(&mut world, NEAR, AMOUNT);
+    world.rewrite((phone, relay), |all| {
+        all.retain(|it| {
+            !matches!(it, ToRelay::Page { .. } | ToRelay::Receipt(..) | ToRelay::ClaimReceipts(..))
+        })
+    });
+    world.partition(&[&[phone], &[0, 1, 2].map(Party::Tower)]);
+    world.wake(TRADER);
+    assert!(world.run_until(10_000, |it| shown!(it, TRADER, Received) == 1));
+    world.run_for(1000);
+    world.vanish(TRADER);
+    world.remove_taps();
+    world.heal();
+    world.restore_from_seed(TRADER);
+    buy(&mut world, FAR, AMOUNT);
+    world.wake(TRADER);
+    world.run_for(60_000);
+    assert_declined(&mut world, FAR);
+}
+
+#[test]
 fn a_payment_that_was_received_before_a_splice_is_restored() {
     for lag_ms in (0..3000).step_by(250) {
         let mut world = world();

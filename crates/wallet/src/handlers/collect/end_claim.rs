@@ -152,6 +152,7 @@ impl EndClaimHandler<'_> {
     }
 
     /// In the channel that paid it, the relay knows the amount, and checks that it was refunded.
+    /// It may hold a docket, so towers must first have the page that says that the payment has lapsed.
     fn offer_repayment(&mut self, hash: PaymentHash) {
         if self
             .incoming
@@ -159,7 +160,7 @@ impl EndClaimHandler<'_> {
             .is_some_and(|got| got.settled && self.channels.is_open(got.line))
             && !is_carried(&hash, &self.channels.ended)
         {
-            self.link.say(&ToRelay::Repay(hash));
+            self.acknowledge_end().acknowledge(&ToRelay::Repay(hash));
         }
     }
 

@@ -4,11 +4,16 @@ use tallyfern_wire::Amount;
 use tallyfern_wire::phone::ToRelay;
 
 use crate::borrows::RepayDebtHandler;
+use crate::io::Event;
 use crate::records::debts::{Debt, is_carried, is_repaying};
 use crate::records::incoming::{Incoming, is_owed_back};
 
 impl RepayDebtHandler<'_> {
     pub fn repay_debts(&mut self) {
+        // The diary is told of a lapse only at the end of its turn.
+        if !self.effects.events().iter().any(|it| matches!(it, Event::Lapsed { .. })) {
+            self.diary.follow_debts();
+        }
         let is_over = |got: &Incoming| {
             is_owed_back(got) && matches!(self.debt(got), Debt::NotOwed | Debt::Unprovable)
         };
@@ -18,7 +23,6 @@ impl RepayDebtHandler<'_> {
         if debts.is_empty() || self.ownership.read_only().is_some() {
             return;
         }
-        self.diary.follow_debts();
         debts.iter().for_each(|got| self.follow_state(got));
         if self.conversation().trading_session().is_some() {
             self.offer_debts(debts);

@@ -16,19 +16,22 @@ use crate::io::{LinkId, Output};
 use crate::parts::diary::calls::Load;
 use crate::parts::diary::courier::{Errand, Result};
 use crate::parts::diary::dockets::filing::{AT_ONCE, Filing};
-use crate::parts::diary::dockets::{DocketEntry, Docketed};
+use crate::parts::diary::dockets::{DocketEntry, Docketed, Terms};
 use crate::parts::diary::entry::Entry;
 use crate::parts::diary::keys::MAX_ENTRY_BYTES;
 use crate::parts::towers::SentReveal;
 use crate::parts::towers::route::Route;
+use crate::records::coins::Wish;
 use crate::records::incoming::Incoming;
+
+/// With no memos, they fill half as many small dockets as go at once.
+const SLOW_PAYMENTS: usize = 160;
 
 impl WritePagesHandler<'_> {
     pub fn file_dockets(&mut self) {
         let (reveal, awaiting) =
             (self.towers.take_sent_reveal(), self.incoming.select(Incoming::awaits_docket));
-        if self.ownership.read_only().is_some() {
-            // No restore goes by what a read-only file has shown.
+        if self.needs_no_docket() {
             return awaiting.iter().for_each(|hash| self.end_claim().show_received(hash));
         } else if !self.backups().keeps_diary() || self.diary.writer.ticket().is_none() {
             return;
@@ -51,11 +54,19 @@ impl WritePagesHandler<'_> {
         idle.into_iter().for_each(|link| self.effects.output(Output::Close { link }));
     }
 
+    /// No restore goes by what a read-only file has shown. And a wallet whose towers take no page
+    /// must still be able to leave with all its money.
+    fn needs_no_docket(&self) -> bool {
+        let is_refused = self.diary_calls.courier.is_stuck() && self.backups().is_diary_full();
+        self.ownership.read_only().is_some()
+            || (is_refused && matches!(self.funds.wish, Some(Wish::Leave { .. })))
+    }
+
     fn hand_dockets_over(&mut self, reveal: SentReveal, session: LinkId) {
         let SentReveal { request: upload, group, key, payments } = reveal;
         let mut end = 0;
         for part in self.split(&payments).into_iter().take(AT_ONCE) {
-            let places = (end, end + part.len() as u16);
+            let places = (end, end + part.0.len() as u16);
             let (page, payments) = self.seal_docket(part);
             let errand = Errand {
                 page: page.id,
@@ -82,8 +93,10 @@ impl WritePagesHandler<'_> {
         let ((covered, until_ms), places) =
             (filing.covered(self.context.now_ms()), filing.free_places());
         until_ms.inspect(|&at_ms| _ = self.effects.is_due(self.context, at_ms));
-        let is_bare =
-            |hash: &&_| self.incoming.numbered(hash).is_some_and(|it| !covered.contains(&it.0));
+        let can_name = |number| !filing.is_in_diary() || self.diary.writer.can_name(number);
+        let is_bare = |hash: &&_| {
+            self.incoming.numbered(hash).is_some_and(|it| !covered.contains(&it.0) && can_name(it.0))
+        };
         let bare = Vec::from_iter(awaiting.iter().filter(is_bare).copied());
         for part in self.split(&bare).into_iter().take(places) {
             let (page, payments) = self.seal_docket(part);
@@ -94,7 +107,8 @@ impl WritePagesHandler<'_> {
     fn send_own_dockets(&mut self, session: Option<LinkId>) {
         let (unsent, courier) =
             (self.diary_calls.filing.unsent(), &self.diary_calls.filing.courier);
-        let route = courier.route();
+        // A relay carries no docket for a phone that has no channel.
+        let route = if self.channels.home.is_some() { courier.route() } else { courier.route().directly() };
         if unsent.is_empty() || !self.effects.is_due(self.context, courier.not_before_ms()) {
             return;
         }
@@ -117,16 +131,24 @@ impl WritePagesHandler<'_> {
         order
     }
 
-    fn split(&self, payments: &[PaymentHash]) -> Vec<Vec<Docketed>> {
-        let claims = payments.iter().map(|it| self.incoming.numbered(it).expect("it is open"));
-        // A larger page is padded by more.
-        let is_slow = self.link.slow_round_trip_ms().is_some();
+    /// Gives each docket's payments, also by their hashes.
+    fn split<'a>(&self, mut hashes: &'a [PaymentHash]) -> Vec<(Vec<Docketed>, &'a [PaymentHash])> {
+        let has_terms = !self.diary_calls.filing.is_in_diary();
+        let claims = hashes.iter().map(|it| self.incoming.numbered(it).expect("it is open"));
+        let claims = claims.map(|(number, got)| Docketed { number, terms: has_terms.then(|| Terms::of(got)) });
+        // A larger page is padded by more, but only so many go at once.
+        let is_slow = self.link.slow_round_trip_ms().is_some() && hashes.len() <= SLOW_PAYMENTS;
         let most_bytes = if is_slow { SLOW_PAGE_BYTES } else { MAX_ENTRY_BYTES };
-        DocketEntry::split(claims.map(Docketed::of).collect(), most_bytes)
+        let parts = DocketEntry::split(claims.collect(), most_bytes);
+        let with_hashes = |part: Vec<_>| {
+            let own = hashes.split_off(..part.len()).expect("each has its hash");
+            (part, own)
+        };
+        parts.into_iter().map(with_hashes).collect()
     }
 
-    fn seal_docket(&mut self, payments: Vec<Docketed>) -> (DiaryPage, Vec<(u64, PaymentHash)>) {
-        let named = payments.iter().map(|it| (it.number, it.preimage().hash())).collect();
+    fn seal_docket(&mut self, (payments, hashes): (Vec<Docketed>, &[PaymentHash])) -> (DiaryPage, Vec<(u64, PaymentHash)>) {
+        let named = payments.iter().map(|it| it.number).zip(hashes.iter().copied()).collect();
         let (writer, filing) = (&self.diary.writer, &self.diary_calls.filing);
         let entry = Entry::Docket(DocketEntry {
             page: writer.next_page().number,

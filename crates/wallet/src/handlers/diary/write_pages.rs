@@ -64,6 +64,11 @@ impl WritePagesHandler<'_> {
         if !due.is_empty() || self.effects.events().iter().any(is_funded) {
             self.say_bookmark();
         }
+        for message in &due {
+            if let ToRelay::Repay(hash) = message {
+                self.diary.on_debt_stored(hash);
+            }
+        }
         // A restore that reaches no tower learns of a debt only from its relay's backup.
         let forgets_debt = |message: &ToRelay| match message {
             ToRelay::VerdictStored(hash) => self.incoming.get(hash).is_some_and(is_owed_back),

@@ -19,7 +19,7 @@ impl Entry {
             Self::Awaited(hash, Some(ref it)) => {
                 it.face.hash == hash && it.face.amount <= MAX_AMOUNT
             }
-            Self::Docket(ref it) => it.payments.iter().all(|it| it.amount() <= MAX_AMOUNT),
+            Self::Docket(ref it) => it.payments.iter().flat_map(|it| &it.terms).all(|it| it.amount <= MAX_AMOUNT),
             _ => true,
         }
     }

@@ -273,6 +273,12 @@ impl StoredDiary {
         self.edit().doubting.untold_debts.insert(hash);
     }
 
+    pub fn on_debt_stored(&mut self, hash: &PaymentHash) {
+        if !self.has_debt(hash) {
+            self.edit().doubting.untold_debts.remove(hash);
+        }
+    }
+
     /// Call it before the turn notes any debt.
     pub fn follow_debts(&mut self) {
         let is_stored = self.writer.has_told_all() && self.writer.is_written();

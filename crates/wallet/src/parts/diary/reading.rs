@@ -153,8 +153,12 @@ impl Reading {
         } else if let Entry::Piece(piece) = entry {
             self.add_piece(PageId { volume, number }, piece);
         } else if let Entry::Docket(docket) = entry {
-            for single in docket.into_singles().map(Entry::Docket) {
-                self.entries.insert((volume, single.subject()), (number, single));
+            for single in docket.into_singles() {
+                let has_terms = single.payments.iter().any(|it| it.terms.is_some());
+                let single = Entry::Docket(single);
+                if has_terms || self.get(volume, single.subject()).is_none() {
+                    self.entries.insert((volume, single.subject()), (number, single));
+                }
             }
         } else if self.entries.get(&key).is_none_or(|(known, _)| replaces(*known)) {
             self.entries.insert(key, (number, entry));

@@ -10,12 +10,11 @@ use tallyfern_wire::directory::MAX_GROUP_TOWERS;
 use tallyfern_wire::envelope::{Finding, GatedReveal, MAX_ENVELOPE_BYTES};
 use tallyfern_wire::phone::{Question, ToPhone, Upload};
 use tallyfern_wire::tower::{FromTower, RequestId, Ticket, ToTower};
-use tallyfern_wire::{ConnectionId, GroupId, Preimage, TowerId, codec};
+use tallyfern_wire::{ConnectionId, GroupId, TowerId, codec};
 
 use crate::borrows::CarryToTowersHandler;
 use crate::effects::Timer;
 use crate::parts::channels::Party;
-use crate::parts::sessions::dockets::Reveal;
 use crate::parts::towers::{Answered, Cargo, Haste, PaidFrom};
 use crate::timing::{GREETING_WAIT_MS, TOWER_LAG_MS, TOWER_REQUEST_MS};
 
@@ -268,8 +267,7 @@ impl CarryToTowersHandler<'_> {
         if let Some(session) = self.sessions.get_mut(&connection) {
             session.pass_on(&ToPhone::Attestation { request: number, tower, attestation });
             if let Some((ref preimages, key)) = preimages {
-                let payments = preimages.iter().map(Preimage::hash).collect();
-                session.dockets_mut().on_reveal(Reveal { upload: number, key, payments });
+                session.dockets_mut().on_reveal((number, key), preimages);
             }
             if has_quorum {
                 session.presence_mut().on_towers_answered();

@@ -2,11 +2,13 @@
 
 mod letters;
 
+use tallyfern_wire::docket::{NO_GATE, NO_UPLOAD};
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{PaymentHash, StateNumber};
 
 use crate::borrows::ClaimLettersHandler;
 use crate::parts::payee::inbox::OpenLetter;
+use crate::parts::towers::SentReveal;
 use crate::records::home::{Claims, Line};
 
 impl ClaimLettersHandler<'_> {
@@ -59,6 +61,9 @@ impl ClaimLettersHandler<'_> {
             (Claims::Guarded, _) => {
                 self.link.talk().answers.answer(number);
                 self.link.say(&ToRelay::Reveal(self.claims().claimed_preimages()));
+                let group = self.towers.routing.route().group(&self.heights().group_order());
+                let payments = state.claimed_hashes().copied().collect();
+                self.towers.note_sent_reveal(SentReveal { request: NO_UPLOAD, group, key: NO_GATE, payments });
             }
         }
     }

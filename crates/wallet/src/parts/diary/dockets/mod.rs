@@ -25,13 +25,19 @@ pub(crate) struct DocketEntry {
     pub payments: Vec<Docketed>,
 }
 
-/// All that a line of the history needs, as the payment may be on no page.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Docketed {
     pub number: u64,
-    line: Line,
+    /// `None` where towers are short of room, and a page has them.
+    pub terms: Option<Terms>,
+}
+
+/// All that a line of the history needs, as the payment may be on no page.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Terms {
+    pub line: Line,
     preimage: Preimage,
-    amount: Amount,
+    pub amount: Amount,
     expiry: Height,
     memo: String,
     slip: Slip,
@@ -70,19 +76,11 @@ impl DocketEntry {
     }
 }
 
-impl Docketed {
-    pub fn of((number, got): (u64, &Incoming)) -> Self {
+impl Terms {
+    pub fn of(got: &Incoming) -> Self {
         let (amount, expiry) = (got.face.amount, got.face.expiry);
         let (memo, slip) = (got.memo.clone(), got.slip.clone());
-        Self { number, line: got.line, preimage: got.preimage, amount, expiry, memo, slip }
-    }
-
-    pub fn preimage(&self) -> Preimage {
-        self.preimage
-    }
-
-    pub fn amount(&self) -> Amount {
-        self.amount
+        Self { line: got.line, preimage: got.preimage, amount, expiry, memo, slip }
     }
 
     /// A payment that is received needs no refund token.
@@ -91,17 +89,17 @@ impl Docketed {
         let (memo, slip) = (self.memo.clone(), self.slip.clone());
         Begun::Claimed { preimage, amount, expiry, memo, refund_hash: None, slip }
     }
+}
 
-    /// It stays open until its channel's close, so that the restored wallet's diary tells of it.
-    pub fn progress(&self) -> Progress {
-        let step = Step::Claimed {
-            stage: IncomingStage::Received,
-            settled: false,
-            guarded: true,
-            delivered: true,
-            known_to_relay: true,
-            paid_from: Some(NO_STATE),
-        };
-        Progress { line: self.line, is_open: true, step }
-    }
+/// It stays open until its channel's close, so that the restored wallet's diary tells of it.
+pub(crate) fn docketed_progress(line: Line) -> Progress {
+    let step = Step::Claimed {
+        stage: IncomingStage::Received,
+        settled: false,
+        guarded: true,
+        delivered: true,
+        known_to_relay: true,
+        paid_from: Some(NO_STATE),
+    };
+    Progress { line, is_open: true, step }
 }

@@ -7,6 +7,7 @@ use bitcoin::OutPoint;
 use tallyfern_wire::{PaymentHash, Tag};
 
 use super::{Place, Reading};
+use crate::parts::diary::dockets::docketed_progress;
 use crate::parts::diary::entry::{Begun, ChannelStage, Entry, Progress, Step, Subject};
 use crate::records::accepted::Accepted;
 use crate::records::home::Line;
@@ -105,7 +106,8 @@ impl Reading {
             Entry::Docket(ref docket) => {
                 let got = docket.payments.first()?;
                 let is_alone = self.get(volume, Subject::Payment(got.number)).is_none();
-                is_alone.then(|| (got.number, docket.began_s, Cow::Owned(got.begun())))
+                let terms = got.terms.as_ref().filter(|_| is_alone)?;
+ Some((got.number, docket.began_s, Cow::Owned(terms.begun())))
             }
             _ => None,
         }
@@ -124,13 +126,14 @@ impl Reading {
         refunded.collect()
     }
 
-    /// What a docket says of a payment of which the diary has no end.
-    fn docketed(&self, place: Place, refunded: &BTreeSet<PaymentHash>) -> Option<Progress> {
-        let Entry::Docket(docket) = self.get(place.0, Subject::Docket(place.1))? else {
-            return None;
+    /// What a docket says of a payment of which its volume has no end.
+    fn docketed(&self, place: Place) -> Option<Progress> {
+        let Entry::Docket(docket) = self.get(place.0, Subject::Docket(place.1))? else { return None };
+        let line = match self.progress(place) {
+            Some(told) => Some(told.line).filter(|_| !told.step.is_proved()),
+            None => docket.payments.first()?.terms.as_ref().map(|it| it.line),
         };
-        let got = docket.payments.first().filter(|it| !refunded.contains(&it.preimage().hash()))?;
-        self.progress(place).is_none_or(|it| !it.step.is_proved()).then(|| got.progress())
+        line.map(docketed_progress)
     }
 
     fn names_line(&self, volume: u64, line: Line) -> bool {
@@ -154,7 +157,8 @@ impl Reading {
         let refunded = self.refunded();
         for (volume, entry) in self.kept().filter(|it| own.is_none_or(|own| it.0 < own)) {
             let Some((number, began_s, begun)) = self.terms_in(volume, entry) else { continue };
-            let docketed = self.docketed((volume, number), &refunded);
+            let docketed = self.docketed((volume, number));
+ let docketed = docketed.filter(|_| !refunded.contains(&begun.face().hash));
             let Some(progress) = docketed.or(self.progress((volume, number))) else { continue };
             let first = places.len() as u64;
             let Some(mut payment) = begun.payment(first, progress) else { continue };
