@@ -69,8 +69,7 @@ impl World {
 
     /// The relay still carries those that the phone sends once it has their verdicts.
     pub fn withhold_dockets(&mut self, (relay, phone): (Party, Party)) {
-        let is_gated =
-            |it: &ToRelay| matches!(it, ToRelay::Docket(it) if matches!(it.page, DocketPage::Gated(_)));
+        let is_gated = |it: &ToRelay| matches!(it, ToRelay::Docket(it) if matches!(it.page, DocketPage::Gated(_)));
         self.rewrite((phone, relay), move |all| all.retain(|it| !is_gated(it)));
     }
 

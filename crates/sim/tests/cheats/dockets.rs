@@ -103,7 +103,8 @@ fn a_line_that_only_a_docket_had_outlasts_a_second_restore() {
 #[test]
 fn two_towers_show_no_payment() {
     let mut world = with_a_letter();
-    for (sender, tower) in [PHONE, RELAY].into_iter().flat_map(|it| [(it, GROUP[2]), (it, GROUP[3])])
+    for (sender, tower) in
+        [PHONE, RELAY].into_iter().flat_map(|it| [(it, GROUP[2]), (it, GROUP[3])])
     {
         world.rewrite((sender, tower), |all| all.retain(|it| !is_write(it)));
     }

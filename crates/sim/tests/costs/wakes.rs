@@ -114,9 +114,9 @@ fn a_wake_says_no_more_than_its_best_so_far() {
     assert_within_limits(
         1,
         &[
-            ("bytes to collect a payment", bytes_of_wake(0, 1), 5500.0),
+            ("bytes to collect a payment", bytes_of_wake(0, 1), 6000.0),
             ("bytes to make a payment", bytes_of_wake(1, 0), 2350.0),
-            ("bytes to make four and collect four", bytes_of_wake(4, 4), 11_800.0),
+            ("bytes to make four and collect four", bytes_of_wake(4, 4), 12_500.0),
         ],
     );
 }

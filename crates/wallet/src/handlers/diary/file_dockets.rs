@@ -95,7 +95,9 @@ impl WritePagesHandler<'_> {
         until_ms.inspect(|&at_ms| _ = self.effects.is_due(self.context, at_ms));
         let can_name = |number| !filing.is_in_diary() || self.diary.writer.can_name(number);
         let is_bare = |hash: &&_| {
-            self.incoming.numbered(hash).is_some_and(|it| !covered.contains(&it.0) && can_name(it.0))
+            self.incoming
+                .numbered(hash)
+                .is_some_and(|it| !covered.contains(&it.0) && can_name(it.0))
         };
         let bare = Vec::from_iter(awaiting.iter().filter(is_bare).copied());
         for part in self.split(&bare).into_iter().take(places) {
@@ -108,7 +110,8 @@ impl WritePagesHandler<'_> {
         let (unsent, courier) =
             (self.diary_calls.filing.unsent(), &self.diary_calls.filing.courier);
         // A relay carries no docket for a phone that has no channel.
-        let route = if self.channels.home.is_some() { courier.route() } else { courier.route().directly() };
+        let route =
+            if self.channels.home.is_some() { courier.route() } else { courier.route().directly() };
         if unsent.is_empty() || !self.effects.is_due(self.context, courier.not_before_ms()) {
             return;
         }
@@ -135,7 +138,8 @@ impl WritePagesHandler<'_> {
     fn split<'a>(&self, mut hashes: &'a [PaymentHash]) -> Vec<(Vec<Docketed>, &'a [PaymentHash])> {
         let has_terms = !self.diary_calls.filing.is_in_diary();
         let claims = hashes.iter().map(|it| self.incoming.numbered(it).expect("it is open"));
-        let claims = claims.map(|(number, got)| Docketed { number, terms: has_terms.then(|| Terms::of(got)) });
+        let claims = claims
+            .map(|(number, got)| Docketed { number, terms: has_terms.then(|| Terms::of(got)) });
         // A larger page is padded by more, but only so many go at once.
         let is_slow = self.link.slow_round_trip_ms().is_some() && hashes.len() <= SLOW_PAYMENTS;
         let most_bytes = if is_slow { SLOW_PAGE_BYTES } else { MAX_ENTRY_BYTES };
@@ -147,7 +151,10 @@ impl WritePagesHandler<'_> {
         parts.into_iter().map(with_hashes).collect()
     }
 
-    fn seal_docket(&mut self, (payments, hashes): (Vec<Docketed>, &[PaymentHash])) -> (DiaryPage, Vec<(u64, PaymentHash)>) {
+    fn seal_docket(
+        &mut self,
+        (payments, hashes): (Vec<Docketed>, &[PaymentHash]),
+    ) -> (DiaryPage, Vec<(u64, PaymentHash)>) {
         let named = payments.iter().map(|it| it.number).zip(hashes.iter().copied()).collect();
         let (writer, filing) = (&self.diary.writer, &self.diary_calls.filing);
         let entry = Entry::Docket(DocketEntry {

@@ -63,7 +63,12 @@ impl ClaimLettersHandler<'_> {
                 self.link.say(&ToRelay::Reveal(self.claims().claimed_preimages()));
                 let group = self.towers.routing.route().group(&self.heights().group_order());
                 let payments = state.claimed_hashes().copied().collect();
-                self.towers.note_sent_reveal(SentReveal { request: NO_UPLOAD, group, key: NO_GATE, payments });
+                self.towers.note_sent_reveal(SentReveal {
+                    request: NO_UPLOAD,
+                    group,
+                    key: NO_GATE,
+                    payments,
+                });
             }
         }
     }

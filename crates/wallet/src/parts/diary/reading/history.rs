@@ -107,7 +107,7 @@ impl Reading {
                 let got = docket.payments.first()?;
                 let is_alone = self.get(volume, Subject::Payment(got.number)).is_none();
                 let terms = got.terms.as_ref().filter(|_| is_alone)?;
- Some((got.number, docket.began_s, Cow::Owned(terms.begun())))
+                Some((got.number, docket.began_s, Cow::Owned(terms.begun())))
             }
             _ => None,
         }
@@ -128,7 +128,9 @@ impl Reading {
 
     /// What a docket says of a payment of which its volume has no end.
     fn docketed(&self, place: Place) -> Option<Progress> {
-        let Entry::Docket(docket) = self.get(place.0, Subject::Docket(place.1))? else { return None };
+        let Entry::Docket(docket) = self.get(place.0, Subject::Docket(place.1))? else {
+            return None;
+        };
         let line = match self.progress(place) {
             Some(told) => Some(told.line).filter(|_| !told.step.is_proved()),
             None => docket.payments.first()?.terms.as_ref().map(|it| it.line),
@@ -158,7 +160,7 @@ impl Reading {
         for (volume, entry) in self.kept().filter(|it| own.is_none_or(|own| it.0 < own)) {
             let Some((number, began_s, begun)) = self.terms_in(volume, entry) else { continue };
             let docketed = self.docketed((volume, number));
- let docketed = docketed.filter(|_| !refunded.contains(&begun.face().hash));
+            let docketed = docketed.filter(|_| !refunded.contains(&begun.face().hash));
             let Some(progress) = docketed.or(self.progress((volume, number))) else { continue };
             let first = places.len() as u64;
             let Some(mut payment) = begun.payment(first, progress) else { continue };
