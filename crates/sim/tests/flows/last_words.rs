@@ -117,7 +117,8 @@ fn a_sync_ends_with_its_pages_refused_and_its_relay_keeps_what_they_say() {
     world.vanish(OWNER);
     world.remove_taps();
     restore(&mut world);
-    assert_eq!(stages(&world), ["Delivered", "Received"]);
+    // The docket is read before the backup.
+    assert_eq!(stages(&world), ["Received", "Delivered"]);
     world.finish();
 }
 

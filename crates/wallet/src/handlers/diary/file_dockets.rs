@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 
-use tallyfern_wire::diary::DiaryPage;
 use tallyfern_wire::docket::{Docket, DocketPage, GatedPage};
 use tallyfern_wire::envelope::Attestation;
 use tallyfern_wire::phone::ToRelay;
@@ -15,7 +14,7 @@ use crate::borrows::WritePagesHandler;
 use crate::io::{LinkId, Output};
 use crate::parts::diary::calls::Load;
 use crate::parts::diary::courier::{Errand, Result};
-use crate::parts::diary::dockets::filing::{AT_ONCE, Filing};
+use crate::parts::diary::dockets::filing::{AT_ONCE, Filing, Sealed};
 use crate::parts::diary::dockets::{DocketEntry, Docketed, Terms};
 use crate::parts::diary::entry::Entry;
 use crate::parts::diary::keys::MAX_ENTRY_BYTES;
@@ -37,10 +36,10 @@ impl WritePagesHandler<'_> {
             return;
         }
         let (session, now_ms) = (self.carrying_session(), self.context.now_ms());
-        let answered_by_ms = now_ms + self.relayed_page_patience_ms();
+        let patience_ms = self.relayed_page_patience_ms();
         let filing = &mut self.diary_calls.filing;
         filing.courier.tend(now_ms, session);
-        filing.follow(&self.incoming, now_ms, answered_by_ms);
+        filing.follow(&self.incoming, now_ms, patience_ms);
         if let Some((reveal, session)) = reveal.zip(session).filter(|_| !filing.is_in_diary()) {
             self.hand_dockets_over(reveal, session);
         }
@@ -79,7 +78,7 @@ impl WritePagesHandler<'_> {
                 findings: BTreeMap::new(),
             };
             let request = self.diary_calls.filing.courier.add(errand, self.context.now_ms());
-            self.diary_calls.filing.add(page.clone(), payments, Some(request));
+            self.diary_calls.filing.add_held((page.clone(), payments), request, self.context.now_ms());
             let keys = self.diary_calls.keys_of(Load::Docket, &self.settings.seed);
             let page = keys.upload(page, self.directory.group(group));
             let page = DocketPage::Gated(GatedPage::seal((upload, key), places, &page));
@@ -100,9 +99,12 @@ impl WritePagesHandler<'_> {
                 .is_some_and(|it| !covered.contains(&it.0) && can_name(it.0))
         };
         let bare = Vec::from_iter(awaiting.iter().filter(is_bare).copied());
+        if bare.is_empty() || !self.effects.is_due(self.context, filing.next_sealing_ms()) {
+            return;
+        }
         for part in self.split(&bare).into_iter().take(places) {
-            let (page, payments) = self.seal_docket(part);
-            self.diary_calls.filing.add(page, payments, None);
+            let sealed = self.seal_docket(part);
+            self.diary_calls.filing.add_own(sealed, self.context.now_ms());
         }
     }
 
@@ -154,7 +156,7 @@ impl WritePagesHandler<'_> {
     fn seal_docket(
         &mut self,
         (payments, hashes): (Vec<Docketed>, &[PaymentHash]),
-    ) -> (DiaryPage, Vec<(u64, PaymentHash)>) {
+    ) -> Sealed {
         let named = payments.iter().map(|it| it.number).zip(hashes.iter().copied()).collect();
         let (writer, filing) = (&self.diary.writer, &self.diary_calls.filing);
         let entry = Entry::Docket(DocketEntry {

@@ -14,6 +14,9 @@ use crate::timing::{GAP_MS, PAGE_BACKOFF};
 /// After so many failures in a row a sync waits no longer, and the courier pauses between tries.
 const QUICK_FAILURES: u32 = 4;
 
+/// A payee waits for a docket, and slow towers may answer its first try after every way has had one.
+const KEPT_DOCKET_TRIES: usize = 8;
+
 const PROBE_PAUSE_MS: u64 = 20_000;
 
 /// For one spell of coverage.
@@ -157,9 +160,10 @@ impl Courier {
         }
         self.noticed.extend(errand.is_notice.then_some(errand.group));
         self.waiting_since_ms = self.waiting_since_ms.filter(|_| errand.through.is_none());
-        // Only the last try that was given up is kept.
+        // Only the last tries that were given up are kept.
+        let kept = if self.is_for_dockets { KEPT_DOCKET_TRIES } else { 1 };
         let mut earlier = self.errands.iter().rev().filter(|(_, it)| it.page == errand.page);
-        if let Some((&number, _)) = earlier.nth(1).filter(|_| !errand.is_notice) {
+        if let Some((&number, _)) = earlier.nth(kept).filter(|_| !errand.is_notice) {
             self.errands.remove(&number);
         }
         self.last_request += 1;

@@ -14,17 +14,24 @@ use crate::records::incoming::IncomingStage;
 pub(crate) const AT_ONCE: usize = MAX_DOCKETS / 2;
 /// How long a docket's verdicts may pause, before those that have come get a docket of their own.
 const VERDICT_GAP_MS: u64 = 1000;
+/// Many verdicts come in many frames, and share the dockets that follow the first.
+const SEALING_GAP_MS: u64 = 50;
+/// Towers that were slow over a claim get twice that long for its docket, up to this.
+const LONGEST_WAIT_MS: u64 = 10_000;
+
+/// A docket, and its payments. Each has its number, as a later claim can have the same hash.
+pub(crate) type Sealed = (DiaryPage, Vec<(u64, PaymentHash)>);
 
 pub(crate) struct Filing {
     pub courier: Courier,
     open: BTreeMap<PageId, OpenDocket>,
     /// Towers have no room for dockets, so these are pages of the diary, which has room of its own.
     is_in_diary: bool,
+    next_sealing_ms: u64,
 }
 
 struct OpenDocket {
     page: DiaryPage,
-    /// Each with its number, as a later claim can have the same hash.
     payments: Vec<(u64, PaymentHash)>,
     /// Until the phone has all its verdicts, only the relay may file it.
     held: Option<Held>,
@@ -32,13 +39,14 @@ struct OpenDocket {
 
 struct Held {
     request: u32,
+    sent_ms: u64,
     /// How many verdicts have come, and when the last did.
     heard: (usize, u64),
 }
 
 impl Default for Filing {
     fn default() -> Self {
-        Self { courier: Courier::for_dockets(), open: BTreeMap::new(), is_in_diary: false }
+        Self { courier: Courier::for_dockets(), open: BTreeMap::new(), is_in_diary: false, next_sealing_ms: 0 }
     }
 }
 
@@ -55,14 +63,17 @@ impl Filing {
         self.open.keys().copied()
     }
 
-    /// `held_as` is its request, if the relay has it.
-    pub fn add(
-        &mut self,
-        page: DiaryPage,
-        payments: Vec<(u64, PaymentHash)>,
-        held_as: Option<u32>,
-    ) {
-        let held = held_as.map(|request| Held { request, heard: (0, 0) });
+    pub fn next_sealing_ms(&self) -> u64 {
+        self.next_sealing_ms
+    }
+
+    pub fn add_own(&mut self, (page, payments): Sealed, now_ms: u64) {
+        self.open.insert(page.id, OpenDocket { page, payments, held: None });
+        self.next_sealing_ms = now_ms + SEALING_GAP_MS;
+    }
+
+    pub fn add_held(&mut self, (page, payments): Sealed, request: u32, sent_ms: u64) {
+        let held = Some(Held { request, sent_ms, heard: (0, 0) });
         self.open.insert(page.id, OpenDocket { page, payments, held });
         let held = self.open.values().rev().filter(|it| it.held.is_some());
         if let Some(forgotten) = held.map(|it| it.page.id).nth(MAX_DOCKETS) {
@@ -76,8 +87,10 @@ impl Filing {
         self.open.remove(&id).map(|it| it.payments).unwrap_or_default()
     }
 
-    /// Drops those that can show nothing. With its last verdict, a held one has until `answered_by_ms`.
-    pub fn follow(&mut self, incoming: &IncomingPayments, now_ms: u64, answered_by_ms: u64) {
+    /// Drops those that can show nothing. From its last verdict on, a held one has `patience_ms`.
+    pub fn follow(&mut self, incoming: &IncomingPayments, now_ms: u64, patience_ms: u64) {
+        let own = self.open.values().filter(|it| it.held.is_none());
+        let mut firsts = BTreeSet::from_iter(own.map(|it| (it.payments[0].0, it.payments.len())));
         let mut over = Vec::new();
         for OpenDocket { page, payments, held } in self.open.values_mut() {
             let claims = || {
@@ -85,12 +98,14 @@ impl Filing {
                     |&(number, hash): &_| incoming.numbered(&hash).filter(|it| it.0 == number);
                 payments.iter().filter_map(same).map(|it| it.1)
             };
-            if let Some(Held { request, heard }) = held {
+            if let Some(Held { request, sent_ms, heard }) = held {
                 // One that has left the book may have been refunded, so the phone never files its docket.
                 let count = claims().filter(|it| it.awaits_docket()).count();
                 *heard = (count, if count > heard.0 { now_ms } else { heard.1 });
-                if count == payments.len() {
-                    self.courier.set_limit(*request, answered_by_ms);
+                // Each repeat of a reveal has dockets too, and the phone sends only one of those.
+                if count == payments.len() && firsts.insert((payments[0].0, count)) {
+                    let wait_ms = (2 * now_ms.saturating_sub(*sent_ms)).min(LONGEST_WAIT_MS);
+                    self.courier.set_limit(*request, now_ms + wait_ms.max(patience_ms));
                     *held = None;
                 } else if self.courier.errand(*request).is_none() {
                     over.push(page.id);
