@@ -78,7 +78,11 @@ impl WritePagesHandler<'_> {
                 findings: BTreeMap::new(),
             };
             let request = self.diary_calls.filing.courier.add(errand, self.context.now_ms());
-            self.diary_calls.filing.add_held((page.clone(), payments), request, self.context.now_ms());
+            self.diary_calls.filing.add_held(
+                (page.clone(), payments),
+                request,
+                self.context.now_ms(),
+            );
             let keys = self.diary_calls.keys_of(Load::Docket, &self.settings.seed);
             let page = keys.upload(page, self.directory.group(group));
             let page = DocketPage::Gated(GatedPage::seal((upload, key), places, &page));
@@ -153,10 +157,7 @@ impl WritePagesHandler<'_> {
         parts.into_iter().map(with_hashes).collect()
     }
 
-    fn seal_docket(
-        &mut self,
-        (payments, hashes): (Vec<Docketed>, &[PaymentHash]),
-    ) -> Sealed {
+    fn seal_docket(&mut self, (payments, hashes): (Vec<Docketed>, &[PaymentHash])) -> Sealed {
         let named = payments.iter().map(|it| it.number).zip(hashes.iter().copied()).collect();
         let (writer, filing) = (&self.diary.writer, &self.diary_calls.filing);
         let entry = Entry::Docket(DocketEntry {

@@ -46,7 +46,12 @@ struct Held {
 
 impl Default for Filing {
     fn default() -> Self {
-        Self { courier: Courier::for_dockets(), open: BTreeMap::new(), is_in_diary: false, next_sealing_ms: 0 }
+        Self {
+            courier: Courier::for_dockets(),
+            open: BTreeMap::new(),
+            is_in_diary: false,
+            next_sealing_ms: 0,
+        }
     }
 }
 
