@@ -95,22 +95,11 @@ impl Wallet {
                 self.parts.visit_old_relays().complete_visit()
             }
             ToPhone::Pong | ToPhone::LongFrame(_) | ToPhone::Busy(_) | ToPhone::ComeBack(_) => {}
-            ToPhone::PageAttestation { request, tower, attestation } => {
-                self.parts.write_pages().on_page_attestation(request, tower, &attestation)
-            }
-            ToPhone::PageUncarried(request) => {
-                self.parts.diary_calls.on_page_uncarried(request, &self.parts.context)
+            ToPhone::PageAttestation { .. } | ToPhone::PageUncarried(_) => self.on_filing(message),
+            ToPhone::DocketAttestation { .. } | ToPhone::DocketUncarried(_) => {
+                self.on_filing(message)
             }
             ToPhone::Following(it) => self.parts.search.note_following(it),
-            ToPhone::DocketAttestation { request, tower, attestation } => {
-                self.parts.write_pages().on_docket_attestation(request, tower, &attestation)
-            }
-            ToPhone::DocketUncarried(request) => self
-                .parts
-                .diary_calls
-                .filing
-                .courier
-                .on_dropped(request, self.parts.context.now_ms()),
             ToPhone::Halted => self.parts.leave_old_disks().on_relay_halted(),
             ToPhone::ReportedUnclaimed(by, hash, expiry) => {
                 self.parts.leave_old_disks().on_report(by, hash, expiry)
@@ -180,6 +169,26 @@ impl Wallet {
             }
         }
         Ok(())
+    }
+
+    /// What has become of a page or a docket that the relay was to carry.
+    fn on_filing(&mut self, message: ToPhone) {
+        match message {
+            ToPhone::PageAttestation { request, tower, attestation } => {
+                self.parts.write_pages().on_page_attestation(request, tower, &attestation)
+            }
+            ToPhone::PageUncarried(request) => {
+                self.parts.diary_calls.on_page_uncarried(request, &self.parts.context)
+            }
+            ToPhone::DocketAttestation { request, tower, attestation } => {
+                self.parts.write_pages().on_docket_attestation(request, tower, &attestation)
+            }
+            ToPhone::DocketUncarried(request) => {
+                let now_ms = self.parts.context.now_ms();
+                self.parts.diary_calls.filing.courier.on_dropped(request, now_ms)
+            }
+            _ => unreachable!("the caller has matched it"),
+        }
     }
 
     pub(super) fn retry_verdicts(&mut self) {

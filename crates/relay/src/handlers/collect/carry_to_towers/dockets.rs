@@ -5,11 +5,11 @@
 
 use tallyfern_channel::{Violation, require};
 use tallyfern_wire::diary::{DiaryRequest, MAX_PAGE_BYTES, PageUpload};
-use tallyfern_wire::docket::{Docket, DocketPage};
+use tallyfern_wire::docket::{Docket, DocketPage, NO_GATE, NO_UPLOAD};
 use tallyfern_wire::envelope::{Attestation, Finding};
 use tallyfern_wire::phone::{ToPhone, Verdict};
 use tallyfern_wire::tower::{RequestId, ToTower};
-use tallyfern_wire::{ConnectionId, TowerId, codec};
+use tallyfern_wire::{ConnectionId, Preimage, TowerId, codec};
 
 use super::SHELVING_BYTES;
 use crate::borrows::CarryToTowersHandler;
@@ -46,6 +46,13 @@ impl CarryToTowersHandler<'_> {
             DocketPage::Gated(page) => self.sessions[&connection].dockets_mut().keep(filing, page),
         }
         Ok(())
+    }
+
+    /// From a phone that has reached its towers by itself.
+    pub fn on_bare_reveal(&mut self, connection: ConnectionId, preimages: &[Preimage]) {
+        let session = &mut self.sessions[&connection];
+        session.dockets_mut().on_reveal((NO_UPLOAD, NO_GATE), preimages);
+        session.tag().inspect(|&tag| self.take_reveal().on_reveal(tag, preimages));
     }
 
     pub fn file_due_dockets(&mut self, connection: ConnectionId) {
