@@ -132,7 +132,11 @@ impl EndClaimHandler<'_> {
             self.acknowledge_end().decline_repeat(*hash);
             if is_told && self.conversation().is_here(line) {
                 // It stands for the page until towers have that, whatever the phone signs meanwhile.
-                if let Some(home) = self.channels.usable_home().filter(|it| it.line == line) {
+                // So does its docket, and a slow link needs the time for the next claim.
+                let is_needed = self.link.slow_round_trip_ms().is_none();
+                if let Some(home) =
+                    self.channels.usable_home().filter(|it| it.line == line && is_needed)
+                {
                     let (kind, seed) = (Kind::Received(face.amount), &self.settings.seed);
                     self.link.say(&ToRelay::Receipt(
                         *hash,

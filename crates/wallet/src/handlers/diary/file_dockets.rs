@@ -9,7 +9,6 @@ use tallyfern_wire::envelope::Attestation;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{GroupId, PaymentHash, TowerId};
 
-use super::write_pages::SLOW_PAGE_BYTES;
 use crate::borrows::WritePagesHandler;
 use crate::io::{LinkId, Output};
 use crate::parts::diary::calls::Load;
@@ -17,14 +16,10 @@ use crate::parts::diary::courier::{Errand, Result};
 use crate::parts::diary::dockets::filing::{AT_ONCE, Filing, Sealed};
 use crate::parts::diary::dockets::{DocketEntry, Docketed, Terms};
 use crate::parts::diary::entry::Entry;
-use crate::parts::diary::keys::MAX_ENTRY_BYTES;
 use crate::parts::towers::SentReveal;
 use crate::parts::towers::route::Route;
 use crate::records::coins::Wish;
 use crate::records::incoming::Incoming;
-
-/// With no memos, they fill half as many small dockets as go at once.
-const SLOW_PAYMENTS: usize = 160;
 
 impl WritePagesHandler<'_> {
     pub fn file_dockets(&mut self) {
@@ -146,10 +141,7 @@ impl WritePagesHandler<'_> {
         let claims = hashes.iter().map(|it| self.incoming.numbered(it).expect("it is open"));
         let claims = claims
             .map(|(number, got)| Docketed { number, terms: has_terms.then(|| Terms::of(got)) });
-        // A larger page is padded by more, but only so many go at once.
-        let is_slow = self.link.slow_round_trip_ms().is_some() && hashes.len() <= SLOW_PAYMENTS;
-        let most_bytes = if is_slow { SLOW_PAGE_BYTES } else { MAX_ENTRY_BYTES };
-        let parts = DocketEntry::split(claims.collect(), most_bytes);
+        let parts = DocketEntry::split(claims.collect(), self.link.slow_round_trip_ms().is_some());
         let with_hashes = |part: Vec<_>| {
             let own = hashes.split_off(..part.len()).expect("each has its hash");
             (part, own)

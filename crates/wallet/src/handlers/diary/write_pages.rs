@@ -21,7 +21,7 @@ use crate::records::incoming::{IncomingStage, is_owed_back};
 use crate::timing::{MAX_ROUND_TRIP_MS, SESSION_PATIENCE_MS};
 
 /// A page holds up what follows it, so on a slow link it takes about a second.
-pub(super) const SLOW_PAGE_BYTES: usize = 990;
+const SLOW_PAGE_BYTES: usize = 990;
 /// How long a cut waits for an update or a verdict that is on its way.
 const REST_OF_CUT_MS: u64 = 500;
 

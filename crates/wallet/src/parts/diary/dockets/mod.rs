@@ -7,10 +7,12 @@ pub(crate) mod filing;
 pub(crate) mod shelf;
 
 use serde::{Deserialize, Serialize};
+use tallyfern_wire::diary::MAX_PAGE_BYTES;
 use tallyfern_wire::sale::Slip;
 use tallyfern_wire::{Amount, Height, Preimage, codec};
 
 use crate::parts::diary::entry::{Begun, Progress, Step};
+use crate::parts::diary::keys::MAX_ENTRY_BYTES;
 use crate::records::home::Line;
 use crate::records::incoming::{Incoming, IncomingStage, NO_STATE};
 
@@ -43,23 +45,25 @@ pub(crate) struct Terms {
     slip: Slip,
 }
 
-/// More than the rest of an entry takes.
-const HEAD_BYTES: usize = 24;
+/// More than a page takes beside its payments.
+const HEAD_BYTES: usize = MAX_PAGE_BYTES - MAX_ENTRY_BYTES + 24;
+/// A smaller page would save less padding than its signature and its answers take.
+const LEAST_SPLIT_BYTES: usize = 1024;
 
 impl DocketEntry {
-    /// Splits `payments`, in order, so that each entry takes at most `most_bytes`, or has only one.
-    pub fn split(payments: Vec<Docketed>, most_bytes: usize) -> Vec<Vec<Docketed>> {
-        let (mut all, mut used) = (Vec::<Vec<_>>::new(), 0);
-        for payment in payments {
-            let bytes = codec::encode(&payment).len();
-            match all.last_mut().filter(|_| used + bytes <= most_bytes) {
-                Some(last) => last.push(payment),
-                None => {
-                    all.push(vec![payment]);
-                    used = HEAD_BYTES;
-                }
+    /// Splits `payments`, in order, into those of each page. A page is padded to a power of two, so
+    /// for a link that `is_slow` each is the largest that the rest can fill.
+    pub fn split(payments: Vec<Docketed>, is_slow: bool) -> Vec<Vec<Docketed>> {
+        let sizes = Vec::from_iter(payments.iter().map(|it| codec::encode(it).len()));
+        let (mut all, mut left, mut free) = (Vec::<Vec<_>>::new(), sizes.iter().sum::<usize>(), 0);
+        for (payment, bytes) in payments.into_iter().zip(sizes) {
+            if bytes > free {
+                let filled = if is_slow { 1 << (left + HEAD_BYTES).ilog2() } else { usize::MAX };
+                free = filled.clamp(LEAST_SPLIT_BYTES, MAX_PAGE_BYTES) - HEAD_BYTES;
+                all.push(Vec::new());
             }
-            used += bytes;
+            all.last_mut().expect("the first has begun one").push(payment);
+            (left, free) = (left - bytes, free.saturating_sub(bytes));
         }
         all
     }
