@@ -1,6 +1,6 @@
 # *Received* waits for three towers: built, and not landed
 
-**The bug is still open.** A payee shows *received* before any tower has a page that says so. If its phone is lost in that moment, a lying relay with the payer's refund token takes the payment back,
+**[A docket](11300-received-waits-for-a-docket.md) has since ended this bug.** A payee showed *received* before any tower has a page that says so. If its phone is lost in that moment, a lying relay with the payer's refund token takes the payment back,
 and with no relay the restored history lacks the line. Independent tests of restores found both. `a_restored_payee_keeps_what_it_had_received_with_no_page` shows the first.
 
 [The patch](10303-received-waits-for-three-towers.patch) ends the theft. It did not land, as 36 tests of the simulator's flows still fail with it, and some of them guard promise 3. It applies to the commit that added this entry.
