@@ -36,7 +36,7 @@ fn a_trader_whose_diary_is_unread_collects_nothing_for_an_order() {
 }
 
 #[test]
-fn an_order_is_paid_once_though_its_trader_is_lost_with_no_page_and_its_relay_hides_the_payment() {
+fn an_order_is_paid_once_though_its_trader_is_lost_with_no_page() {
     let (mut world, phone, relay) = (world(), Party::Phone(TRADER), Party::Replica(1, 0));
     buy(&mut world, NEAR, AMOUNT);
     world.rewrite((phone, relay), |all| {
