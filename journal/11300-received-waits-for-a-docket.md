@@ -16,12 +16,14 @@ If nothing reaches a tower after the verdict, a restore cannot tell a relay that
 | Bytes of a wake that collects one payment, from 5,383 | 6,073 | 5,865 |
 | Pages and dockets sent to towers for each payment of mixed traffic, from under 10.5 | 12.4 | 12.4 |
 | Frames to towers for each payment, from under 21 | Under 23.2 | 22.8 |
+| The same in a storm, where unhurried messages share frames, from under 6.8 | Not measured | 10.3 |
 | One payment that needs a top-up, at a round trip of 3 s | 30.2 s | Under 30 s |
 | 30 payments at 3 s and 8 kbit/s | 32.1 s | Under 30 s |
 | The diary's group is silent or has a backlog | The payee waits for it | No wait, as the docket goes where the claim went |
 | A slow link with a backlog | The money is safe, and the line can be missing | Both are safe |
 
-The figures are the simulator's. The docket is as good or better in each row, so it stays, and the page's patch stays beside its entry.
+The figures are the simulator's. The docket keeps the wait and promise 3, so it stays, and the page's patch stays beside its entry.
+The page would probably take fewer frames in a storm, as it could share a visit with the penalty record that follows a claim. The docket comes between the two, and rides on nothing.
 
 Other ways that were weighed and not built:
 
@@ -53,6 +55,7 @@ A docket is a page of a second diary, so towers need no change, and those of 0.9
 ## What it costs
 
 - *Received* waits for one more visit from the relay to the towers, with their sync to disk. That is four more requests and answers for each claim, and one more frame for the phone.
+  In the simulator's storm, the frames between servers for a payment go from under 19 to 25.7.
 - Towers write 9% more rows and keep one more small diary for each payee at each group that it has used. The last docket at a group stays until that group gets another.
 - With a relay of 0.9.0, the phone waits twice and then dials the towers.
 - While no group has three towers that store pages, a payment that is guarded stays pending.

@@ -10,12 +10,12 @@ use crate::traffic::Traffic;
 
 #[test]
 fn servers_send_no_more_frames_for_a_payment_than_their_best_so_far() {
-    assert_frames_within(Traffic::warmed_up(), [4.25, 21.0, 18.6, 14.1]);
+    assert_frames_within(Traffic::warmed_up(), [4.25, 23.5, 21.1, 14.1]);
 }
 
 #[test]
 fn in_a_storm_unhurried_messages_share_frames() {
-    assert_frames_within(Traffic::in_a_storm(), [3.7, 6.8, 6.55, 1.95]);
+    assert_frames_within(Traffic::in_a_storm(), [3.7, 10.6, 10.3, 1.95]);
 }
 
 #[track_caller]
