@@ -113,7 +113,9 @@ impl WritePagesHandler<'_> {
         // A relay carries no docket for a phone that has no channel.
         let route =
             if self.channels.home.is_some() { courier.route() } else { courier.route().directly() };
-        if unsent.is_empty() || !self.effects.is_due(self.context, courier.not_before_ms()) {
+        if unsent.is_empty()
+            || !self.effects.is_due(self.context, courier.not_before_ms(self.context))
+        {
             return;
         }
         let group = route.group(&self.docket_groups());
