@@ -200,7 +200,8 @@ fn a_new_leader_summons_a_payer_that_may_not_have_heard_its_outcome() {
         });
         world.wake(PAYEES.start);
         assert!(world.run_until(5000, |it| shown!(it, PAYEES.start, Received) == 1));
-        world.run_for(if is_lost { 0 } else { 5000 });
+        // A store trails the commits.
+        world.run_for(if is_lost { 1500 } else { 5000 });
         assert_eq!(shown!(world, 0, Delivered), usize::from(!is_lost));
         let state = world.replica_state(world.leader(0).unwrap());
         let mut heir = Relay::load(world.relay_settings(0), &state, 0).unwrap();
