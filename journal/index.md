@@ -231,6 +231,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [10500](10500-a-notice-says-what-has-passed.md) A notice says what has passed
 - [10505](10505-a-proposal-outlived-a-suspension.md) A proposal outlived its payer's suspension
 - [11201](11201-offers-go-first.md) Offers go first
+- [11203](11203-what-keeps-paid-over-its-target.md) What keeps *paid* over its target
 - [11800](11800-a-payee-was-paid-twice-after-abandon.md) A payee was paid twice after `abandon`
 - [11801](11801-a-close-ended-over-a-lock-that-could-be-claimed.md) A close ended over a lock that could still be claimed
 
@@ -483,6 +484,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [10700](10700-a-revocation-that-no-page-followed.md) A revocation that no page followed
 - [10703](10703-a-new-tower-got-sleepers-expelled.md) A new tower got sleeping phones expelled
 - [11200](11200-a-greeting-that-waits-for-busy-towers.md) A greeting that waits for busy towers
+- [11300](11300-received-waits-for-a-docket.md) *Received* waits for a docket at three towers
 - [11602](11602-one-brake-for-all-load.md) One brake for all load
 - [11802](11802-three-more-seeds.md) Three more seeds: a payment to oneself, late signatures, and a false alarm
 - [11803](11803-a-bulletin-had-no-room-of-its-own.md) A bulletin had no room of its own
