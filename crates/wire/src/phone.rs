@@ -11,6 +11,7 @@ use crate::credit::Credit;
 use crate::crypto::{DhPublic, Signature, VerifyKey};
 use crate::diary::{PageId, PageUpload};
 use crate::directory::{DirectoryDifference, DirectoryDigests, SignedDirectory};
+use crate::docket::Docket;
 use crate::envelope::{Attestation, Challenge, Envelope, GatedReveal};
 use crate::features::Features;
 use crate::forwarding::{Bucket, Forwarding};
@@ -237,6 +238,8 @@ pub enum ToRelay {
     Expect(Credit),
     /// Wrapped, ahead of a `Decline`. An earlier channel has paid this letter, so it is delivered.
     Kept(Preimage),
+    /// Wrapped. For a group of towers.
+    Docket(Box<Docket>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -373,6 +376,13 @@ pub enum ToPhone {
     Float(Amount, Height),
     /// In the greeting of a relay that no longer serves: the payments that will follow the phone.
     Following(Credit),
+    DocketAttestation {
+        request: u32,
+        tower: TowerId,
+        attestation: Attestation,
+    },
+    /// As `PageUncarried`.
+    DocketUncarried(u32),
 }
 
 /// How much of a sale the letters are that a payee names together.
