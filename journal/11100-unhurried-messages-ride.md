@@ -40,3 +40,4 @@ With datagrams, 8 relays and 12 towers at 284 payments a second went from 23.4 t
 | A trunk's last step rides | 0.15 | A tight trunk waits for the room that this step frees |
 
 Any further request that a payee waits for adds eight packets to a wake, or about 2.5 to a payment once links share them.
+The counts here are from before payees' dockets, which are such a request. In the simulator's storm they took the frames to towers from 6.6 to about 10 for a payment.
