@@ -40,4 +40,5 @@ With datagrams, 8 relays and 12 towers at 284 payments a second went from 23.4 t
 | A trunk's last step rides | 0.15 | A tight trunk waits for the room that this step frees |
 
 Any further request that a payee waits for adds eight packets to a wake, or about 2.5 to a payment once links share them.
-The counts here are from before payees' dockets, which are such a request. In the simulator's storm they took the frames to towers from 6.6 to about 10 for a payment.
+The counts here are from before payees' dockets, which are such a request. In the simulator's storm they took the frames to towers from 6.6 to 10.3 for a payment. With them the script of 5 relays takes **16.5** packets, in one run of a development build.
+About half of the dockets leave by `Towers::tell_after` in a packet of their own, and take no waiting page along.

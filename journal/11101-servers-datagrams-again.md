@@ -36,6 +36,7 @@ TCP gives way when a link drops packets, and datagrams by themselves do not. But
 
 So on the first code each change was harmless alone, and both together were worse in three runs of three. The likely cause is that fewer flights show a lost datagram later, and that this and the ride together outlast a phone's patience. That was not traced.
 The shrinking wait was built for it. On the later code the jam is shallower, and the gain of that rule is within the noise. It is kept as it costs no packets in calm.
+**Its run with `--limit 10800` failed the audit,** as two payers were not told in time. The record was not kept, so the cause is unknown. 436afd25 showed that kind of violation at full size ([11000](11000-the-first-fixes-at-full-size.md)).
 
 With `--real-links` both 436afd25 and the new program fail alike, with 13,608 and 12,796 payments late. Phones send most of those packets.
 
