@@ -9,7 +9,7 @@ use bytes::BytesMut;
 use tokio::sync::Notify;
 
 use crate::budget::{Budget, Share};
-use crate::datagram::Experience;
+use crate::datagram::{Experience, Haste};
 use crate::framing::{put_frame, take_front};
 use crate::{CloseCause, Limits, Source};
 
@@ -31,6 +31,9 @@ impl From<CloseCause> for Ending {
 
 struct Queue {
     stream: BytesMut,
+    /// All that has ever been queued, and where the last frame in it ends that is awaited.
+    pushed_bytes: u64,
+    awaited_bytes: u64,
     /// Since all was last written, as the allocation stays until then.
     peak_bytes: usize,
     share: Share,
@@ -59,6 +62,8 @@ impl Outbox {
             let share = Share::new(budget.clone(), own.clone());
             let queue = Queue {
                 stream: BytesMut::new(),
+                pushed_bytes: 0,
+                awaited_bytes: 0,
                 peak_bytes: 0,
                 share,
                 ending: None,
@@ -128,12 +133,21 @@ impl Outbox {
         self.queue.lock().expect("no holder panics")
     }
 
+    /// The stream is in order, so all before an awaited frame is awaited too.
+    pub fn awaited_bytes(&self) -> u64 {
+        self.queue().awaited_bytes
+    }
+
     pub fn push(&self, frame: &[u8]) {
+        self.push_with(frame, Haste::Awaited);
+    }
+
+    pub fn push_with(&self, frame: &[u8], haste: Haste) {
         let mut queue = self.queue();
         if queue.ending.is_some() {
             return;
         }
-        let limit_bytes = self.limits.max_queued_bytes;
+        let (limit_bytes, before_bytes) = (self.limits.max_queued_bytes, queue.stream.len());
         let queued = put_frame(&mut queue.stream, frame, self.limits.max_frame_bytes);
         match queued {
             Err(cause) => self.end_locked(queue, Ending::Fail(cause)),
@@ -141,6 +155,10 @@ impl Outbox {
                 self.end_locked(queue, Ending::Fail(CloseCause::QueueFull { limit_bytes }));
             }
             Ok(()) => {
+                queue.pushed_bytes += (queue.stream.len() - before_bytes) as u64;
+                if haste == Haste::Awaited {
+                    queue.awaited_bytes = queue.pushed_bytes;
+                }
                 let Queue { stream, peak_bytes, share, .. } = &mut *queue;
                 *peak_bytes = stream.len().max(*peak_bytes);
                 let evicted = share.set(*peak_bytes);

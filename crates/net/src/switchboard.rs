@@ -232,9 +232,13 @@ impl Switchboard {
 
     /// Does nothing if the connection has ended. A frame past a limit ends it.
     pub fn send(&self, connection: ConnectionId, frame: Vec<u8>) {
+        self.send_with(connection, frame, datagram::Haste::Awaited);
+    }
+
+    pub fn send_with(&self, connection: ConnectionId, frame: Vec<u8>, haste: datagram::Haste) {
         let outbox = self.table().open.get(&connection).cloned();
         if let Some(outbox) = outbox {
-            outbox.push(&frame);
+            outbox.push_with(&frame, haste);
         }
     }
 

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use bitcoin::Transaction;
 use tallyfern_chain::ChainClient;
 use tallyfern_net::datagram::{
-    Experience, MAX_FIRST_HELLO_BYTES, Outlook, WINDOW_BYTES, first_answer_bytes, first_hello_bytes,
+    Experience, Haste, MAX_FIRST_HELLO_BYTES, Outlook, WINDOW_BYTES, first_answer_bytes,
+    first_hello_bytes,
 };
 use tallyfern_net::{ConnectionId, Dial, Event, Limits, Switchboard};
 use tallyfern_wallet::phone::ask_chain;
@@ -73,7 +74,7 @@ struct Socket {
 enum Step {
     /// With its long hello, and the round trip that the wallet remembers.
     Dial(LinkKey, Box<Dial>, Option<Vec<u8>>, Outlook),
-    Send(LinkKey, Vec<u8>),
+    Send(LinkKey, Vec<u8>, Haste),
     Close(LinkKey),
     /// As `Close`, but a hello that is under way reaches the server first.
     Fade(LinkKey),
@@ -223,7 +224,12 @@ impl Air {
     }
 
     /// False if the phone has no coverage left. A frame that uses up `cut_after` still arrives.
-    pub fn transmit(&mut self, phone: Phone, output: Output, outlook: Outlook) -> bool {
+    pub fn transmit(
+        &mut self,
+        phone: Phone,
+        output: Output,
+        (outlook, haste): (Outlook, Haste),
+    ) -> bool {
         let (Some(radio), now) = (self.radios.get_mut(&phone), Instant::now()) else {
             return false;
         };
@@ -259,7 +265,7 @@ impl Air {
                 let dial = Dial { addresses, own_key, peer_key, hello, limits: Limits::phones() };
                 self.schedule(due, Step::Dial((stay, link), Box::new(dial), long_hello, outlook));
             }
-            Output::Send { link, bytes } => self.send(phone, link, bytes),
+            Output::Send { link, bytes } => self.send_with(phone, link, bytes, haste),
             Output::Close { link } => {
                 radio.links.retain(|open| open.id != link);
                 let due = radio.up.carry_frame(&coverage, now, 0);
@@ -299,6 +305,10 @@ impl Air {
 
     /// Does not count against `cut_after`.
     pub fn send(&mut self, phone: Phone, id: LinkId, bytes: Vec<u8>) {
+        self.send_with(phone, id, bytes, Haste::Awaited);
+    }
+
+    fn send_with(&mut self, phone: Phone, id: LinkId, bytes: Vec<u8>, haste: Haste) {
         let Some(radio) = self.radios.get_mut(&phone) else { return };
         match radio.links.iter_mut().find(|link| link.id == id) {
             Some(RadioLink { waiting: Some(waiting), .. }) => waiting.push(bytes),
@@ -306,7 +316,7 @@ impl Air {
                 *sent_bytes += bytes.len();
                 let due = radio.up.carry_within(up, &radio.coverage, Instant::now(), bytes.len());
                 let key = (radio.stay, id);
-                self.schedule(due, Step::Send(key, bytes));
+                self.schedule(due, Step::Send(key, bytes, haste));
             }
             None => {}
         }
@@ -349,8 +359,8 @@ impl Air {
                 socket.connection = Some(connection);
                 self.owners.insert(connection, key);
             }
-            Step::Send(key, bytes) => {
-                self.switchboard.send(self.sockets.get(&key)?.connection?, bytes);
+            Step::Send(key, bytes, haste) => {
+                self.switchboard.send_with(self.sockets.get(&key)?.connection?, bytes, haste);
             }
             Step::Fade(key) if !self.sockets.get(&key)?.answered => {
                 self.sockets.get_mut(&key)?.close_when_answered = true;

@@ -262,14 +262,14 @@ impl Shard {
         if cut {
             return self.sleep(phone, false);
         }
-        let outlook = self.wallet(phone).outlook();
+        let hints = (self.wallet(phone).outlook(), self.wallet(phone).haste());
         for output in turn.outputs {
             if let Output::Send { link, bytes } = &output
                 && let Some(replays) = self.replays_on(phone, *link)
             {
                 replays.on_said(bytes);
             }
-            if !self.air.transmit(phone, output, outlook) {
+            if !self.air.transmit(phone, output, hints) {
                 return self.fall_asleep(phone);
             }
         }

@@ -46,6 +46,8 @@ pub struct Outgoing {
     /// All before it has gone into a pipe or a flight.
     sent: u64,
     acknowledged: u64,
+    /// Nobody waits for what lies past it.
+    awaited: u64,
     /// All that is kept has gone as a [`Kind::Reply`], and counts as unsent once anything else happens.
     has_replied: bool,
     /// In order of offset.
@@ -69,6 +71,8 @@ pub struct Outgoing {
 struct Flight {
     range: Range<u64>,
     tries: Tries,
+    /// It gets these once something is awaited that it would hold up.
+    withheld_copies: u8,
     /// Something that was sent later has arrived.
     is_overtaken: bool,
     /// How often it has been sent again for that.
@@ -124,7 +128,12 @@ fn slow_time(range: &Range<u64>) -> Duration {
 impl Outgoing {
     pub fn push(&mut self, bytes: BytesMut) {
         self.kept.unsplit(bytes);
+        self.awaited = self.end();
         self.doubt_reply();
+    }
+
+    pub fn await_only(&mut self, bytes: u64) {
+        self.awaited = bytes;
     }
 
     pub fn take_reply(&mut self) -> Option<Piece> {
@@ -283,7 +292,12 @@ impl Outgoing {
         }
         let range = self.sent..self.reach().min(self.sent + room as u64);
         let copies = wanted_copies((range.end - range.start) as usize);
-        let tries = Tries::first(now, copies.min(self.room_for_copies(width)));
+        let copies = copies.min(self.room_for_copies(width));
+        let withheld_copies = if range.start < self.awaited { 0 } else { copies.min(1) };
+        let tries = Tries::first(now, if range.start < self.awaited { copies } else { 0 });
+        for flight in self.flights.iter_mut().filter(|_| tries.has_copy_left()) {
+            flight.tries.add_copies(std::mem::take(&mut flight.withheld_copies));
+        }
         if self.flights.is_empty() {
             self.copied_at = now;
         }
@@ -293,6 +307,7 @@ impl Outgoing {
         self.flights.push(Flight {
             range: range.clone(),
             tries,
+            withheld_copies,
             is_overtaken: false,
             losses: 0,
             delivered_bytes: self.delivered_bytes,
@@ -372,8 +387,9 @@ impl Outgoing {
     ) -> Option<Piece> {
         let is_due = |&index: &usize| self.retry_due(index, round_trip).is_some_and(|at| at <= now);
         let index = (0..self.flights.len()).find(is_due)?;
-        let with_copy = width.is_wide() || self.flying_bytes() <= MAX_COPIED_BYTES as u64;
         let mut retried = self.flights[index].clone();
+        let with_copy = retried.range.start < self.awaited
+            && (width.is_wide() || self.flying_bytes() <= MAX_COPIED_BYTES as u64);
         retried.note_retry(now, with_copy);
         let range = self.cut(index, room(retried.bytes(), retried.is_stalled()));
         self.flights[index] = Flight { range: range.clone(), ..retried };

@@ -187,6 +187,10 @@ impl Tries {
         self.copies_left > 0
     }
 
+    pub fn add_copies(&mut self, copies: u8) {
+        self.copies_left += copies;
+    }
+
     pub fn drop_copies(&mut self) {
         self.copies_left = 0;
     }

@@ -1,5 +1,6 @@
 //! What is sent when, and by which way. All times are simulated.
 
+mod copies;
 mod crowds;
 mod network;
 

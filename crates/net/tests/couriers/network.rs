@@ -170,11 +170,22 @@ impl Network {
     }
 
     pub fn write(&mut self, end: usize, bytes: usize) {
+        self.push(end, bytes);
+        self.send_due(end);
+    }
+
+    /// Nobody waits for these, or for any before them.
+    pub fn write_unhurried(&mut self, end: usize, bytes: usize) {
+        self.push(end, bytes);
+        self.ends[end].courier.await_only(0);
+        self.send_due(end);
+    }
+
+    fn push(&mut self, end: usize, bytes: usize) {
         let mut data = vec![0; bytes];
         self.random.fill(&mut data[..]);
         self.ends[end].written.extend(&data);
         self.ends[end].courier.push(data[..].into());
-        self.send_due(end);
     }
 
     pub fn close(&mut self, end: usize) {

@@ -79,7 +79,7 @@ impl Radio {
             Output::Send { link, bytes } => {
                 tracing::trace!(?link, bytes = bytes.len(), "sending");
                 if let Some(connection) = self.connection_of(link) {
-                    self.switchboard.send(connection, bytes);
+                    self.switchboard.send_with(connection, bytes, wallet.haste());
                 }
             }
             Output::Close { link } => {

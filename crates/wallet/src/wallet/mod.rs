@@ -5,6 +5,7 @@ mod contacts;
 mod directories;
 mod doubts;
 mod frames;
+mod haste;
 mod orders;
 mod pass;
 mod progress;

@@ -171,7 +171,7 @@ impl Wallet {
             && self.has_read_chain()
     }
 
-    fn has_funding_work(&self) -> bool {
+    pub(super) fn has_funding_work(&self) -> bool {
         let is_ending = self
             .parts
             .channels

@@ -1,0 +1,25 @@
+//! Which flights get a copy, and what that rides on.
+
+use crate::greeted;
+use crate::network::*;
+
+#[test]
+fn what_nobody_awaits_gets_no_copy() {
+    let mut network = greeted(FAIR);
+    network.write_unhurried(PHONE, 1500);
+    network.run_until(Network::is_quiet);
+    assert!(network.has_all(SERVER));
+    assert_eq!(network.data_bytes(|_| true), 1500);
+}
+
+#[test]
+fn its_loss_does_not_hold_up_an_awaited_flight_behind_it() {
+    let mut network = greeted(FAIR);
+    network.weather.loss = 1.0;
+    network.write_unhurried(PHONE, 1500);
+    network.weather.loss = 0.0;
+    network.run_for(ms(50));
+    let began = network.now;
+    network.say(PHONE, 1000);
+    assert_eq!(network.now, began + FAIR.round_trip / 2);
+}
