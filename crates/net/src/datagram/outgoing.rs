@@ -315,6 +315,20 @@ impl Outgoing {
         Some(self.piece(range, Kind::Plain))
     }
 
+    /// Puts the copies of the last flights in front of the `piece` that has just begun one, while all
+    /// fits in `room`. They then cost no packet.
+    pub fn add_riders(&mut self, now: Duration, piece: Piece, room: usize) -> Piece {
+        let (mut start, end) = (piece.offset, self.sent);
+        for Flight { range, tries, .. } in self.flights.iter_mut().rev().skip(1) {
+            if range.end != start || end - range.start > room as u64 || !tries.has_copy_left() {
+                break;
+            }
+            tries.note_ride(now);
+            start = range.start;
+        }
+        if start == piece.offset { piece } else { self.piece(start..end, piece.kind) }
+    }
+
     /// Copies use only what the link would leave idle within a round trip.
     fn room_for_copies(&self, width: &Width) -> u8 {
         let load = (self.flying_bytes() + self.end() - self.sent) as usize;
@@ -401,21 +415,25 @@ impl Outgoing {
         &mut self,
         now: Duration,
         round_trip: &RoundTrip,
-        room: usize,
+        (room, sure): (usize, usize),
     ) -> Option<Piece> {
         let due = |(index, flight)| Some((self.copy_due(flight, round_trip)?, index));
         let first = self.flights.iter().enumerate().filter_map(due).min();
         let (_, index) = first.filter(|&(due, _)| due <= now)?;
         let mut range = self.cut(index, room);
         self.flights[index].tries.note_copy(now);
-        // Small flights that left about together share their copies.
+        // Small flights share their copies. A slow link has time only for those that left together.
         let soon = self.flights[index].tries.began() + TOGETHER;
+        let (soon, room) = if round_trip.is_slow() { (soon, room) } else { (now, room.min(sure)) };
         for next in &mut self.flights[index + 1..] {
             let fits = next.range.start == range.end && next.range.end <= range.start + room as u64;
             if !fits || !next.tries.has_copy_left() || next.tries.began() > soon {
                 break;
             }
-            next.tries.note_copy(now);
+            match next.tries.copy_due(round_trip) {
+                Some(due) if due > now + TOGETHER => next.tries.note_ride(now),
+                _ => next.tries.note_copy(now),
+            }
             range.end = next.range.end;
         }
         self.copied_at = self.copied_at.max(now) + slow_time(&range);

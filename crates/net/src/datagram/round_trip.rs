@@ -11,6 +11,8 @@ pub const COPY_AFTER: Duration = Duration::from_millis(100);
 /// Where an answer takes longer than `COPY_AFTER` anyway, the first copy goes this soon. A second keeps
 /// its distance, as losses come in bursts.
 const EARLY_COPY_AFTER: Duration = Duration::from_millis(30);
+/// Less than a server's beat.
+const RIDE_AFTER: Duration = Duration::from_millis(10);
 /// From here on a link is slow: it is likely narrow too, so a copy goes only while it would be idle.
 const SLOW: Duration = Duration::from_millis(900);
 /// The phone may have moved from a better network since it last measured.
@@ -197,6 +199,13 @@ impl Tries {
 
     pub fn note_copy(&mut self, now: Duration) {
         (self.latest, self.copies_left) = (now, self.copies_left - 1);
+    }
+
+    /// It goes in another's packet. Right behind its last sending, that would share its fate.
+    pub fn note_ride(&mut self, now: Duration) {
+        if now >= self.latest + RIDE_AFTER {
+            self.note_copy(now);
+        }
     }
 
     pub fn note_retry(&mut self, now: Duration, copies: u8) {

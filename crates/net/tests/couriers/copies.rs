@@ -23,3 +23,24 @@ fn its_loss_does_not_hold_up_an_awaited_flight_behind_it() {
     network.say(PHONE, 1000);
     assert_eq!(network.now, began + FAIR.round_trip / 2);
 }
+
+/// A relay's four answers to a claim, of which the first `lost` packets are lost.
+fn dribble(lost: usize) -> Network {
+    let mut network = greeted(FAIR);
+    for turn in 0..4 {
+        network.weather.loss = f64::from(turn < lost);
+        network.write(SERVER, 50);
+        network.run_for(ms(20));
+    }
+    network
+}
+
+#[test]
+fn copies_ride_on_the_next_flights() {
+    let mut network = dribble(0);
+    network.run_until(Network::is_quiet);
+    assert_eq!(network.sent.iter().filter(|it| it.to == PHONE).count(), 4 + 2);
+    let mut network = dribble(2);
+    network.run_for(FAIR.round_trip / 2 - ms(20));
+    assert!(network.has_all(PHONE));
+}
