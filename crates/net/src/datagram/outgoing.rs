@@ -38,6 +38,11 @@ const STALLED_LOSSES: u8 = 4;
 /// Where datagrams are trusted, it takes so many more of either. On a fast link that is about 6 s.
 pub const TRUSTED_TRIES: u8 = 3;
 
+/// A phone pings after 20 s of silence, and tries are up to 8 s apart.
+const DESERTED: Duration = Duration::from_secs(12);
+/// A slow link needs longer for so many tries.
+const DESERTED_ROUND: u32 = 5;
+
 #[derive(Default)]
 pub struct Outgoing {
     /// From `start` on. What went into a pipe is not kept.
@@ -54,6 +59,9 @@ pub struct Outgoing {
     flights: Vec<Flight>,
     /// Acknowledgements that keep coming show a queue, not a loss.
     progress_at: Duration,
+    /// When the last packet came, and when the last flight began.
+    heard_at: Duration,
+    started_at: Duration,
     /// Until then the dial's own bytes may stand between a flight and its acknowledgement.
     dial_clears_at: Duration,
     largest_arrived_bytes: usize,
@@ -184,6 +192,20 @@ impl Outgoing {
         self.flights.iter().any(Flight::is_stalled)
     }
 
+    /// Whether the oldest flight has gone again twice, and no packet has come since it last did.
+    pub fn is_unanswered(&self) -> bool {
+        let tries = self.flights.first().map(|it| it.tries);
+        tries.is_some_and(|it| it.round() >= STALLED_ROUND && it.began() > self.heard_at)
+    }
+
+    /// Whether the peer has most likely lost its coverage. If not, its next ping comes before another
+    /// try would.
+    pub fn is_deserted(&self) -> bool {
+        let stirred_at = self.heard_at.max(self.started_at);
+        let tries = self.flights.first().map(|it| it.tries);
+        tries.is_some_and(|it| it.round() >= DESERTED_ROUND && it.began() >= stirred_at + DESERTED)
+    }
+
     pub fn is_long_stalled(&self) -> bool {
         self.flights.iter().any(|it| it.has_been_stalled_for(TRUSTED_TRIES))
     }
@@ -199,6 +221,7 @@ impl Outgoing {
         if received > self.end() {
             return Err(CloseCause::Corrupt);
         }
+        self.heard_at = now;
         let early = early.iter().map(|&(a, b)| received + u64::from(a)..received + u64::from(b));
         let has_arrived = |Flight { range, .. }: &mut Flight| {
             range.end <= received
@@ -301,7 +324,7 @@ impl Outgoing {
         if self.flights.is_empty() {
             self.copied_at = now;
         }
-        self.sent = range.end;
+        (self.sent, self.started_at) = (range.end, now);
         self.count_original(now, &range);
         self.count_load(now, (range.end - range.start) as usize);
         self.flights.push(Flight {
@@ -334,6 +357,7 @@ impl Outgoing {
         let load = (self.flying_bytes() + self.end() - self.sent) as usize;
         match self.kept.len() {
             ..=PING_BYTES => 0,
+            _ if self.is_unanswered() => 0,
             _ if width.is_wide() => (width.window_bytes() / load).min(2) as u8,
             bytes if bytes > MAX_COPIED_BYTES => 0,
             _ => 1 + u8::from(!width.is_narrow()),
@@ -372,6 +396,10 @@ impl Outgoing {
         let flight @ Flight { tries, .. } = &self.flights[index];
         if flight.is_overtaken {
             return Some(tries.latest() + round_trip.at_most());
+        }
+        // One flight is enough to find out whether a silent peer is back.
+        if index > 0 && self.is_unanswered() {
+            return None;
         }
         // On a slow link the others are most likely queued behind the first. A new link may be one.
         let is_untried = self.delivered_bytes == 0 && self.kept.len() > MAX_UNTRIED_BYTES;

@@ -44,3 +44,19 @@ fn copies_ride_on_the_next_flights() {
     network.run_for(FAIR.round_trip / 2 - ms(20));
     assert!(network.has_all(PHONE));
 }
+
+#[test]
+fn a_phone_that_has_vanished_is_soon_sent_nothing_again_and_gets_all_once_it_pings() {
+    let mut network = greeted(Weather { has_tcp: false, ..FAIR });
+    network.weather.loss = 1.0;
+    for _ in 0..3 {
+        network.write(SERVER, 200);
+        network.run_for(ms(1000));
+    }
+    network.run_for(ms(80_000));
+    assert!(network.sent.len() <= 13, "{}", network.sent.len());
+    network.weather.loss = 0.0;
+    network.write(PHONE, 5);
+    network.run_for(FAIR.round_trip);
+    assert!(network.has_all(PHONE));
+}
