@@ -15,6 +15,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
 
 use super::carrier::{Carrier, Turn};
+use super::neighbours::Neighbours;
 use super::routes::{Arrival, Inbox, Routes, Source};
 use super::tray::Tray;
 use super::{Datagram, Id, MAX_DATAGRAM_BYTES};
@@ -42,6 +43,7 @@ struct Floor {
     held_up: VecDeque<Id>,
     tray: Tray,
     sack: Sack,
+    neighbours: Neighbours,
     is_running: bool,
 }
 
@@ -211,8 +213,8 @@ impl Floor {
         let Some(line) = self.lines.get_mut(&id) else { return };
         line.pull.has_rung.store(false, SeqCst);
         let waker = Waker::from(line.pull.clone());
-        let mut turn =
-            Turn { now: Instant::now(), waker: &waker, tray: &mut self.tray, sack: &mut self.sack };
+        let (tray, sack, neighbours) = (&mut self.tray, &mut self.sack, &mut self.neighbours);
+        let mut turn = Turn { now: Instant::now(), waker: &waker, tray, sack, neighbours };
         match line.carrier.take_turn(&mut turn) {
             Ok(due) => {
                 // An alarm that rings early costs less than moving it for every packet.

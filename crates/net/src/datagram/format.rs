@@ -135,6 +135,9 @@ pub enum Kind {
     /// A pong that is the first to acknowledge its ping. If it is lost the ping comes again, so it
     /// needs no answer.
     Reply,
+    /// A first sending that gets no copy, as the listener's callers lose next to nothing. Its answer
+    /// may take its time. A listener sends one only if the hello allows it, and a dialler only after one.
+    Lone,
 }
 
 impl Notice {

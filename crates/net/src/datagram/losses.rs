@@ -41,6 +41,7 @@ pub struct Losses {
     latest: u32,
     /// So many more must arrive, before a server's word of a crowd is out of date.
     crowded_for: u8,
+    has_clean_neighbours: bool,
 }
 
 impl Losses {
@@ -50,6 +51,15 @@ impl Losses {
 
     pub fn clean_run(&self) -> CleanRun {
         CleanRun(self.earlier_run.0.saturating_add(self.run).min(CLEAN_RUN))
+    }
+
+    pub fn set_clean_neighbours(&mut self, are_clean: bool) {
+        self.has_clean_neighbours = are_clean;
+    }
+
+    /// Whether its neighbours' links lose next to nothing, and it has shown nothing else itself.
+    pub fn is_like_clean_neighbours(&self) -> bool {
+        self.has_clean_neighbours && !self.has_lost
     }
 
     /// Until it has seen about a wake's packets arrive.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 
 use super::incoming::MAX_STRETCHES;
-use super::round_trip::{COPY_AFTER, RoundTrip, SLOW_BYTE, Tries};
+use super::round_trip::{ACK_DELAY, COPY_AFTER, LONE_ACK_DELAY, RoundTrip, SLOW_BYTE, Tries};
 use super::width::Width;
 use super::{Kind, MAX_WINDOW_BYTES, Packet, WINDOW_BYTES};
 use crate::CloseCause;
@@ -81,6 +81,8 @@ struct Flight {
     tries: Tries,
     /// It gets these once something is awaited that it would hold up.
     withheld_copies: u8,
+    /// How long the peer may keep its acknowledgement back.
+    ack_delay: Duration,
     /// Something that was sent later has arrived.
     is_overtaken: bool,
     /// How often it has been sent again for that.
@@ -115,12 +117,20 @@ impl Flight {
     /// A loss among packets that arrive is no reason to wait longer for the next.
     fn note_retry(&mut self, now: Duration, with_copy: bool) {
         let copies = u8::from(with_copy && self.is_original());
+        self.ack_delay = ACK_DELAY;
         if std::mem::take(&mut self.is_overtaken) {
             (self.tries, self.losses) = (Tries::first(now, copies), self.losses.saturating_add(1));
         } else {
             self.tries.note_retry(now, copies);
         }
     }
+}
+
+/// What an acknowledgement shows of the flights that had been sent again.
+#[derive(Default)]
+pub struct Retries {
+    pub was_held_up: bool,
+    pub was_lost: bool,
 }
 
 pub struct Piece {
@@ -210,14 +220,13 @@ impl Outgoing {
         self.flights.iter().any(|it| it.has_been_stalled_for(TRUSTED_TRIES))
     }
 
-    /// Tells whether something was sent again that had only been held up.
     pub fn acknowledge(
         &mut self,
         now: Duration,
         &Packet { received, ref early, .. }: &Packet,
         round_trip: Option<Duration>,
         width: &mut Width,
-    ) -> Result<bool, CloseCause> {
+    ) -> Result<Retries, CloseCause> {
         if received > self.end() {
             return Err(CloseCause::Corrupt);
         }
@@ -227,7 +236,7 @@ impl Outgoing {
             range.end <= received
                 || early.clone().any(|it| it.start <= range.start && range.end <= it.end)
         };
-        let (mut latest, mut was_held_up) = (None, false);
+        let (mut latest, mut retries) = (None, Retries::default());
         for flight in self.flights.extract_if(.., has_arrived) {
             self.largest_arrived_bytes = self.largest_arrived_bytes.max(flight.bytes());
             self.delivered_bytes += flight.bytes() as u64;
@@ -239,8 +248,9 @@ impl Outgoing {
             // An answer that comes too soon is to an earlier sending.
             if flight.is_original() || round_trip.is_some_and(|it| it <= took + STAMP_ERROR) {
                 latest = latest.max(Some(flight.turn()));
+                retries.was_lost |= !flight.is_original();
             } else {
-                was_held_up |= round_trip.is_some() && flight.tries.round() > 0;
+                retries.was_held_up |= round_trip.is_some() && flight.tries.round() > 0;
             }
         }
         // A full list says nothing of what lies past its end.
@@ -253,7 +263,7 @@ impl Outgoing {
         }
         self.acknowledged = self.acknowledged.max(received);
         self.forget_up_to(received);
-        Ok(was_held_up)
+        Ok(retries)
     }
 
     /// For bytes that need never be sent again.
@@ -331,11 +341,20 @@ impl Outgoing {
             range: range.clone(),
             tries,
             withheld_copies,
+            ack_delay: ACK_DELAY,
             is_overtaken: false,
             losses: 0,
             delivered_bytes: self.delivered_bytes,
         });
         Some(self.piece(range, Kind::Plain))
+    }
+
+    /// For the `piece` that has just begun a flight. A backlog needs its acknowledgements soon.
+    pub fn leave_alone(&mut self, piece: Piece, is_proven: bool) -> Piece {
+        let is_small = self.kept.len() <= MAX_COPIED_BYTES;
+        let Some(flight) = self.flights.last_mut().filter(|_| is_small) else { return piece };
+        flight.ack_delay = if is_proven { LONE_ACK_DELAY } else { ACK_DELAY };
+        Piece { kind: Kind::Lone, ..piece }
     }
 
     /// Puts the copies of the last flights in front of the `piece` that has just begun one, while all
@@ -405,7 +424,7 @@ impl Outgoing {
         let is_untried = self.delivered_bytes == 0 && self.kept.len() > MAX_UNTRIED_BYTES;
         (index == 0 || flight.losses > 0 || !(round_trip.is_slow() || is_untried)).then(|| {
             tries.began().max(self.progress_at).max(self.dial_clears_at)
-                + round_trip.patience(tries.round(), flight.bytes())
+                + round_trip.patience_with(flight.ack_delay, tries.round(), flight.bytes())
         })
     }
 

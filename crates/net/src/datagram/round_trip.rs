@@ -6,6 +6,8 @@ use super::{MAX_DATAGRAM_BYTES, Outlook};
 
 /// An acknowledgement waits this long for an answer to ride with.
 pub const ACK_DELAY: Duration = Duration::from_millis(60);
+/// That of a [lone](super::Kind::Lone) packet outwaits a relay's commit and its visit to towers.
+pub const LONE_ACK_DELAY: Duration = Duration::from_millis(400);
 /// On a fast link a copy follows this long after a small flight, before anyone can know of a loss.
 pub const COPY_AFTER: Duration = Duration::from_millis(100);
 /// Where an answer takes longer than `COPY_AFTER` anyway, the first copy goes this soon. A second keeps
@@ -26,7 +28,9 @@ pub const SLOW_BYTE: Duration = Duration::from_millis(1);
 const SHARERS: u32 = 4;
 /// Above the longest round trip, in milliseconds.
 const SHARED_BIT: u16 = 1 << 15;
-/// The longest round trip fits in these. The two bits between are ignored.
+/// The dialler knows [lone](super::Kind::Lone) packets.
+pub const LONE_BIT: u16 = 1 << 13;
+/// The longest round trip fits in these. The bit between is ignored.
 const MS_BITS: u16 = (1 << 13) - 1;
 /// Headers, and the answer that an acknowledgement rides with.
 const ANSWER_BYTES: usize = 600;
@@ -69,7 +73,7 @@ impl RoundTrip {
 
     /// As a hello tells it. The listener's own samples would show a shared link only once it is jammed.
     pub fn to_hello(self) -> u16 {
-        self.smoothed.as_millis() as u16 | if self.is_shared { SHARED_BIT } else { 0 }
+        self.smoothed.as_millis() as u16 | LONE_BIT | if self.is_shared { SHARED_BIT } else { 0 }
     }
 
     pub fn from_hello(field: u16) -> Self {
@@ -122,8 +126,12 @@ impl RoundTrip {
 
     /// How long to wait for the answer to `bytes` that have been sent again `round` times.
     pub fn patience(&self, round: u32, bytes: usize) -> Duration {
+        self.patience_with(ACK_DELAY, round, bytes)
+    }
+
+    pub fn patience_with(&self, ack_delay: Duration, round: u32, bytes: usize) -> Duration {
         let least = if self.is_unhurried { UNHURRIED } else { 2 * COPY_AFTER };
-        let mut first = (self.at_most() + ACK_DELAY).max(least);
+        let mut first = (self.at_most() + ack_delay).max(least);
         if self.is_slow() {
             let sharers = if self.is_shared { SHARERS } else { 1 };
             first += SLOW_BYTE * (bytes + ANSWER_BYTES) as u32 * sharers;

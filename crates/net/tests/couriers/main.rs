@@ -2,6 +2,7 @@
 
 mod copies;
 mod crowds;
+mod neighbours;
 mod network;
 
 use std::ops::Range;
@@ -55,6 +56,8 @@ fn both_streams_arrive_whole_and_in_order_in_any_weather() {
             per_byte: ms(random.random_range(0..2)),
             max_bytes: if random.random() { 1200 } else { 548 },
             has_tcp: random.random(),
+            has_clean_neighbours: seed % 5 > 2,
+            knows_lone: seed % 5 < 4,
             trusts_datagrams: seed % 2 == 1,
             queue_bytes: [u32::MAX, 64_000, 5000][seed as usize % 3],
         };

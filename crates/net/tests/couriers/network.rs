@@ -17,6 +17,7 @@ pub const PHONE: usize = 0;
 pub const SERVER: usize = 1;
 const HELLO_BYTES: usize = 800;
 const UNPADDED_HELLO_BYTES: usize = 300;
+const LONE_BIT: u16 = 1 << 13;
 const FADE: Duration = Duration::from_millis(200);
 const IP_BYTES: usize = 28;
 
@@ -42,6 +43,9 @@ pub struct Weather {
     pub queue_bytes: u32,
     pub max_bytes: usize,
     pub has_tcp: bool,
+    /// What the port has seen of its other callers, and whether the phone's hello lets it say so.
+    pub has_clean_neighbours: bool,
+    pub knows_lone: bool,
     /// What the phone expects, rightly or not.
     pub trusts_datagrams: bool,
 }
@@ -56,6 +60,8 @@ pub const FAIR: Weather = Weather {
     queue_bytes: u32::MAX,
     max_bytes: MAX_DATAGRAM_BYTES,
     has_tcp: true,
+    has_clean_neighbours: false,
+    knows_lone: true,
     trusts_datagrams: false,
 };
 
@@ -118,10 +124,9 @@ impl Network {
         let (round_trip, experience) = (weather.round_trip, Experience { clean_run, kbit_s: 0 });
         let trusts_datagrams = weather.trusts_datagrams;
         let outlook = Outlook { round_trip, experience, trusts_datagrams, ..Outlook::default() };
-        let ends = [
-            Courier::dialler(address(1), outlook),
-            Courier::answering(round_trip.as_millis() as u16, clean_run.is_long()),
-        ];
+        let field = round_trip.as_millis() as u16 | if weather.knows_lone { LONE_BIT } else { 0 };
+        let ends =
+            [Courier::dialler(address(1), outlook), Courier::answering(field, clean_run.is_long())];
         let (sent, steps, step_count, is_dialling, credit) = Default::default();
         let mut network = Self {
             now: round_trip / 2,
@@ -277,6 +282,7 @@ impl Network {
     }
 
     fn send_due(&mut self, from: usize) {
+        self.ends[SERVER].courier.set_clean_neighbours(self.weather.has_clean_neighbours);
         loop {
             let end = &mut self.ends[from];
             let Some((mut way, packet)) = end.courier.next_packet(self.now, true) else { break };
