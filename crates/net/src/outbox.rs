@@ -46,6 +46,7 @@ pub struct Outbox {
     pub limits: Limits,
     pub budget: Option<Arc<Budget>>,
     is_proven: AtomicBool,
+    is_sure: AtomicBool,
     vouched_bytes: AtomicUsize,
     source: OnceLock<Source>,
     queue: Mutex<Queue>,
@@ -75,6 +76,7 @@ impl Outbox {
                 limits,
                 budget,
                 is_proven,
+                is_sure: AtomicBool::new(false),
                 vouched_bytes: AtomicUsize::new(0),
                 source,
                 queue: Mutex::new(queue),
@@ -93,6 +95,15 @@ impl Outbox {
 
     pub fn note_proof(&self) {
         self.is_proven.store(true, Relaxed);
+    }
+
+    /// Whether a datagram on this link is all but sure to arrive.
+    pub fn is_sure(&self) -> bool {
+        self.is_sure.load(Relaxed)
+    }
+
+    pub fn set_sure(&self, is_sure: bool) {
+        self.is_sure.store(is_sure, Relaxed);
     }
 
     pub fn vouch(&self, bytes: usize) {

@@ -49,7 +49,9 @@ async fn keep_token_at(
 ) -> Option<Infallible> {
     let servers = Box::pin(names::resolve(&address)).await.ok()?;
     let mut inbox = board.post().inbox(token)?;
-    let (mut pause, mut has_receipt, mut turn) = (ENLIST_AFTER, false, 0);
+    // A receipt shows that the token has arrived, and which of several addresses works.
+    let (mut has_receipt, mut turn) = (outbox.is_sure() && servers.len() == 1, 0);
+    let mut pause = if has_receipt { RENEW_EVERY } else { ENLIST_AFTER };
     let is_server = outbox.limits.keep_alive.is_some();
     // Its hello has just said so.
     let mut busy_again_at = Instant::now() + BUSY_EVERY - ENLIST_AFTER;
