@@ -13,6 +13,8 @@ pub(crate) const PASSING_MS: u64 = 10_000;
 /// An idle link is pinged ever more rarely, within these bounds. A new leader makes itself known
 /// sooner, and the longest still leaves a payee its 30 s where that news is lost.
 pub(crate) const IDLE_PING_MS: (u64, u64) = (500, 20_000);
+/// The first ping of a phone that has paid, and awaits nothing.
+pub(crate) const PAYERS_PING_MS: u64 = 7000;
 /// What a link that may carry only 8 kbit/s is given for the next frame, and for what is ahead of it.
 pub(crate) const SLOW_FRAME_MS: u64 = 3000;
 /// There the dial's further hellos, by both ways and to all replicas, are still queued when it is answered.

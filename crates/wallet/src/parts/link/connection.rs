@@ -14,7 +14,7 @@ use crate::parts::link::session::Session;
 use crate::parts::link::width::Width;
 use crate::timing::{
     BUSY_MEMORY_MS, BUSY_PONG_MS, DIAL_REST_MS, FIRST_ANSWER_MS, IDLE_PING_MS, NARROW_DIAL_MS,
-    NARROW_PING_MS, QUIET_MS, SERVICE_MS, SLOW_FRAME_MS,
+    NARROW_PING_MS, PAYERS_PING_MS, QUIET_MS, SERVICE_MS, SLOW_FRAME_MS,
 };
 
 /// The least that a link carries which is not slow to answer: 16 kbit/s.
@@ -185,11 +185,9 @@ impl Connection {
         self.ping_at_ms = 0;
     }
 
-    /// Whether a ping is due that only a phone which awaits something has use for. One that has just
-    /// paid may see its payee collect.
+    /// Whether a ping is due that only a phone which awaits something has use for.
     pub fn has_early_ping(&self, now_ms: u64) -> bool {
         self.dead_at_ms.is_none()
-            && !self.session.offers.has_added_hold()
             && (!self.is_quicker || self.quickest_pong_ms.is_some())
             && (self.ping_at_ms..self.latest_ping_ms()).contains(&now_ms)
     }
@@ -198,8 +196,12 @@ impl Connection {
         self.ping_at_ms = self.latest_ping_ms();
     }
 
+    /// A phone that has just paid may see its payee collect, and so looks once more before it is idle.
     fn latest_ping_ms(&self) -> u64 {
-        self.heard_ms + IDLE_PING_MS.1
+        match self.active_ms + PAYERS_PING_MS {
+            at_ms if self.session.offers.has_added_hold() && self.heard_ms < at_ms => at_ms,
+            _ => self.heard_ms + IDLE_PING_MS.1,
+        }
     }
 
     pub fn on_pong(&mut self, now_ms: u64) {
