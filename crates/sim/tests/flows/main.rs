@@ -21,6 +21,7 @@ mod expiries;
 mod grants;
 mod handovers;
 mod histories;
+mod idle_redials;
 mod interrupted;
 mod large_backups;
 mod last_words;

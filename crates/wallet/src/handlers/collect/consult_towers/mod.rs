@@ -22,7 +22,17 @@ impl ConsultTowersHandler<'_> {
         let (first, towers) = (self.heights().first_route(), &mut *self.towers);
         towers.requests.start_session();
         let route = towers.routing.start_session(first);
-        Some(self.new_question(route, Wait::UntilWelcome))
+        (!self.needs_no_question()).then(|| self.new_question(route, Wait::UntilWelcome))
+    }
+
+    /// A new leader summons the phones that it has business for. The others find it by their pings, and
+    /// are too many to ask towers before their ten minutes are over.
+    fn needs_no_question(&self) -> bool {
+        let now_ms = self.context.now_ms();
+        self.link.effort().is_idle()
+            && self.link.effort().is_sparing(now_ms)
+            && !self.heights().wants_height()
+            && now_ms < self.towers.height.next_question_ms(false)
     }
 
     /// A relay can choose between a pair's two groups anyway, and cannot turn the phone back (R19).
