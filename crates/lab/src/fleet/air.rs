@@ -155,6 +155,10 @@ impl Air {
         self.radios.contains_key(&phone)
     }
 
+    pub fn blocks_udp(&self, phone: Phone) -> bool {
+        self.radios.get(&phone).is_some_and(|it| !it.coverage.link.udp)
+    }
+
     pub fn covered(&self) -> impl ExactSizeIterator<Item = Phone> {
         self.radios.keys().copied()
     }

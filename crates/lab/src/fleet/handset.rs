@@ -46,6 +46,8 @@ pub(super) struct Handset {
     notes_expiries: BTreeMap<u64, Height>,
     pub opened: bool,
     pub named: bool,
+    /// A server has answered it since the set-up.
+    pub knows_scripts_link: bool,
     /// A commitment of its channel has confirmed, and the wallet has not seen the close through.
     pub published: bool,
     pub published_as_revoked: bool,

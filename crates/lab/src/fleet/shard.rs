@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use bitcoin::OutPoint;
+use tallyfern_net::datagram::{CleanRun, Experience, Outlook};
 use tallyfern_wallet::{Event, Input, LinkId, Output, Setup, Wallet};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::Directory;
@@ -224,12 +225,10 @@ impl Shard {
         {
             replays.on_heard(bytes);
         }
-        // The set-up's links say nothing of the script's.
         if let Some(Input::Frame { link, .. }) = input
-            && self.common.recorder.has_started()
             && let Some(seen) = self.air.experience(phone, link)
         {
-            self.wallet(phone).note_experience(link, seen);
+            self.note_experience(phone, link, seen);
         }
         if let Some(input) = input {
             self.handle(phone, input);
@@ -240,6 +239,26 @@ impl Shard {
             }
         }
         self.turn(phone, is_last);
+    }
+
+    /// A wallet remembers that datagrams passed when it opened its channel. The set-up's perfect links
+    /// say nothing of the script's loss or rate.
+    fn note_experience(&mut self, phone: Phone, link: LinkId, mut seen: Experience) {
+        if self.common.recorder.has_started() {
+            self.handset(phone).knows_scripts_link = true;
+        } else if seen.clean_run.has_begun() {
+            seen = Experience { clean_run: CleanRun::BEGUN, kbit_s: 0 };
+        }
+        self.wallet(phone).note_experience(link, seen);
+    }
+
+    /// A phone whose first wake has no UDP counts as one that has never had any.
+    fn outlook(&mut self, phone: Phone) -> Outlook {
+        let mut outlook = self.wallet(phone).outlook();
+        if !self.handset(phone).knows_scripts_link && self.air.blocks_udp(phone) {
+            outlook.trusts_datagrams = false;
+        }
+        outlook
     }
 
     pub fn relay_link(&self, phone: Phone) -> Option<LinkId> {
@@ -262,7 +281,7 @@ impl Shard {
         if cut {
             return self.sleep(phone, false);
         }
-        let hints = (self.wallet(phone).outlook(), self.wallet(phone).haste());
+        let hints = (self.outlook(phone), self.wallet(phone).haste());
         for output in turn.outputs {
             if let Output::Send { link, bytes } = &output
                 && let Some(replays) = self.replays_on(phone, *link)

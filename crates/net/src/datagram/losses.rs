@@ -17,6 +17,7 @@ const SMALL_BYTES: usize = 600;
 pub struct CleanRun(u8);
 
 impl CleanRun {
+    pub const BEGUN: Self = Self(1);
     pub const LONG: Self = Self(CLEAN_RUN);
 
     /// Whether the last packet came by datagram.
