@@ -175,7 +175,7 @@ impl Outbox {
                 let evicted = share.set(*peak_bytes);
                 drop(queue);
                 self.wake_writer();
-                if frame.len() > PING_BYTES {
+                if frame.len() > PING_BYTES && haste == Haste::Awaited {
                     self.business.notify_waiters();
                 }
                 evicted.cut_off();
@@ -192,7 +192,7 @@ impl Outbox {
         self.bell.get().map_or_else(|| self.writable.notify_one(), Waker::wake_by_ref);
     }
 
-    /// Waits until the owner sends more than a ping.
+    /// Waits until the owner sends more than a ping, and awaits it.
     pub async fn next_business(&self) {
         self.business.notified().await;
     }

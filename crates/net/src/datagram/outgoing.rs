@@ -209,8 +209,11 @@ impl Outgoing {
     }
 
     /// Whether the peer has most likely lost its coverage. If not, its next ping comes before another
-    /// try would.
+    /// try would, or soon enough for what nobody awaits.
     pub fn is_deserted(&self) -> bool {
+        if self.awaited <= self.start {
+            return self.is_unanswered();
+        }
         let stirred_at = self.heard_at.max(self.started_at);
         let tries = self.flights.first().map(|it| it.tries);
         tries.is_some_and(|it| it.round() >= DESERTED_ROUND && it.began() >= stirred_at + DESERTED)

@@ -60,3 +60,16 @@ fn a_phone_that_has_vanished_is_soon_sent_nothing_again_and_gets_all_once_it_pin
     network.run_for(FAIR.round_trip);
     assert!(network.has_all(PHONE));
 }
+
+#[test]
+fn what_nobody_awaits_waits_for_that_ping_after_three_tries() {
+    let mut network = greeted(Weather { has_tcp: false, ..FAIR });
+    network.weather.loss = 1.0;
+    network.write_unhurried(SERVER, 40);
+    network.run_for(ms(20_000));
+    assert_eq!(network.sent.len(), 3);
+    network.weather.loss = 0.0;
+    network.write(PHONE, 5);
+    network.run_for(FAIR.round_trip);
+    assert!(network.has_all(PHONE));
+}

@@ -4,6 +4,7 @@ use bitcoin::Transaction;
 use tallyfern_net::Switchboard;
 use tokio::sync::mpsc;
 
+use super::haste::haste_of;
 use crate::Output;
 
 /// Each link that the logic woke by itself would cost a system call.
@@ -18,7 +19,10 @@ impl Post {
     ) -> Self {
         let (post, mut bundles) = mpsc::unbounded_channel();
         let perform = move |output| match output {
-            Output::Send { connection, bytes } => switchboard.send(connection, bytes),
+            Output::Send { connection, bytes } => {
+                let haste = haste_of(&bytes);
+                switchboard.send_with(connection, bytes, haste);
+            }
             Output::Vouch { connection, bytes } => switchboard.vouch(connection, bytes),
             Output::Close { connection } => switchboard.close(connection),
             Output::Broadcast(packages) => drop(broadcasts.try_send(packages)),
