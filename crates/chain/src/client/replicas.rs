@@ -101,8 +101,12 @@ impl Line {
 
 /// How soon a client looks past a silent replica.
 struct Patience {
-    /// The replica that is dialled first has this long before the others are dialled too.
+    /// The replica that is dialled first has this long before the next is dialled too.
     head_start: Duration,
+    /// And each of the others this long. A follower passes a caller on, at three times the packets.
+    next_start: Duration,
+    /// An answer is late only after this, if its leader has just shown that it is there.
+    new_link_grace: Duration,
     /// While an answer is late, new links ask who leads. The pauses double from the first to the last.
     pauses: [Duration; 2],
 }
@@ -152,6 +156,8 @@ impl Replicas {
     ) -> io::Result<Answer> {
         let mut links_ended = 0;
         loop {
+            let grace =
+                if line.is_some() { Duration::ZERO } else { self.patience().new_link_grace };
             let (line, sent) = match line.take() {
                 Some(line) => (line, None),
                 None => self.find(self.favourite(), flight.frames).await?,
@@ -160,7 +166,7 @@ impl Replicas {
             let outcome = tokio::select! {
                 biased;
                 outcome = line.exchange(sent, flight) => outcome,
-                answer = self.overtake(way, flight) => Ok(answer),
+                answer = self.overtake(way, flight, grace) => Ok(answer),
             };
             links_ended += 1;
             if outcome.is_ok() || links_ended == MAX_LINKS_ENDED {
@@ -171,8 +177,8 @@ impl Replicas {
 
     /// A replica that hangs or is cut off closes no link. The requests are repeated only if there
     /// is a later leader or a better way to this one, so a busy leader gets no more work.
-    async fn overtake(&self, slow: Way, flight: Flight<'_>) -> Answer {
-        sleep(flight.usual_wait).await;
+    async fn overtake(&self, slow: Way, flight: Flight<'_>, grace: Duration) -> Answer {
+        sleep(flight.usual_wait + grace).await;
         let [mut pause, longest_pause] = self.patience().pauses;
         let (mut tried, mut repeats) = (slow, FuturesUnordered::new());
         loop {
@@ -208,6 +214,7 @@ impl Replicas {
         let (early, mut late): (Vec<_>, Vec<_>) =
             (0..addresses.len()).partition(|&place| first == Some(place));
         let mut dials = FuturesUnordered::from_iter(early.into_iter().map(dial));
+        let Patience { head_start: mut pause, next_start, .. } = self.patience();
         loop {
             tokio::select! {
                 outcome = dials.next() => match outcome {
@@ -216,9 +223,11 @@ impl Replicas {
                     }
                     _ => {}
                 },
-                () = sleep(self.patience().head_start), if !late.is_empty() => {}
+                () = sleep(pause), if !late.is_empty() => {}
             }
-            dials.extend(late.drain(..).map(dial));
+            let count = if next_start.is_zero() { late.len() } else { late.len().min(1) };
+            dials.extend(late.drain(..count).map(dial));
+            pause = next_start;
         }
     }
 
@@ -262,12 +271,18 @@ impl Replicas {
     }
 
     fn patience(&self) -> Patience {
-        let (head_start, pauses) = match self.route {
-            Route::Wired => (250, [300, 600]),
-            Route::Radio { .. } => (1000, [1500, 12_000]),
+        // Phones come in crowds, and their further links would only make a busy chain later.
+        let (starts, pauses) = match self.route {
+            Route::Wired => ([250, 0, 0], [300, 600]),
+            Route::Radio { .. } => ([1000, 3000, 6000], [1500, 12_000]),
         };
-        let ms = Duration::from_millis;
-        Patience { head_start: ms(head_start), pauses: pauses.map(ms) }
+        let [head_start, next_start, new_link_grace] = starts.map(Duration::from_millis);
+        Patience {
+            head_start,
+            next_start,
+            new_link_grace,
+            pauses: pauses.map(Duration::from_millis),
+        }
     }
 
     fn lead(&self) -> MutexGuard<'_, Option<Lead>> {
