@@ -8,6 +8,7 @@ use tallyfern_channel::{Basis, Channel, ChannelKeys, Draft, Stake, Violation, re
 use tallyfern_wire::Amount;
 use tallyfern_wire::chain::{Coin, OutputStatus, coin_script, is_commitment};
 use tallyfern_wire::channel::{self, MAX_RETURNED_COINS, Open, SPLICE_FEE};
+use tallyfern_wire::credit::Credit;
 use tallyfern_wire::crypto::{SignKey, VerifyKey};
 use tallyfern_wire::deadlines::BURIED_BLOCKS;
 use tallyfern_wire::limits::MAX_RENEWAL_ROUND_TRIP_MS;
@@ -242,6 +243,13 @@ impl OpenChannelHandler<'_> {
         let (guest, host_balance) = (stake.contribution.clone(), self.funds.room);
         let kind = self.move_funds().next_kind();
         let request = Open::Request { kind, guest, host_balance, splice_fee: fee };
+        if fee.is_none() {
+            let accepted = self.accepted.iter().map(|it| Credit::payment(it.face.amount));
+            let accepted = accepted.fold(Credit::NONE, Credit::with);
+            self.choose_relay()
+                .expected(accepted)
+                .inspect(|&it| self.link.talk().say_wrapped(&ToRelay::Expect(it)));
+        }
         self.link.say(&ToRelay::Request { request: Box::new(request), uploader, index });
         let applying = Applying {
             stage: Stage::Requested(Box::new(stake)),
@@ -296,10 +304,14 @@ impl OpenChannelHandler<'_> {
                 applying.unsent = Some(Box::new(commit));
                 // Each attempt since the last channel has used up an index.
                 let first = self.channels.homes().map(|it| it.index + 1).max().unwrap_or(0);
+                let is_splice = applying.fee.is_some();
                 let failed = applying.index.saturating_sub(first) as usize;
                 self.link.talk().application.await_answer(applying);
                 self.ask_chain().reach_chain_ahead();
-                if failed.max(self.diary.unstored_channels()) < MAX_EARLY_COMMITS {
+                // Once the relay has signed a splice, the phone cannot leave without another page.
+                let may_lack_room = is_splice && !self.diary.has_ample_room();
+                if failed.max(self.diary.unstored_channels()) < MAX_EARLY_COMMITS && !may_lack_room
+                {
                     self.link.send_commit();
                 }
             }
@@ -311,7 +323,8 @@ impl OpenChannelHandler<'_> {
             Stage::Committed(draft, home, _) => {
                 let (funded, tx) = draft.sign(answer)?;
                 require(self.channels.next.is_none(), "a second channel")?;
-                let home = Home { channel: funded.channel, ..*home };
+                let mut home = Home { channel: funded.channel, ..*home };
+                home.cover.on_update(&self.directory);
                 self.link.say(&ToRelay::Open(Box::new(Open::Signed(tx.clone()))));
                 let (fee, withdrawn) = (applying.fee.unwrap_or(0), applying.withdrawn);
                 self.channels.await_funding(Next { home, tx, fee, withdrawn, confirmed: None });
