@@ -11,6 +11,7 @@ mod frames;
 mod liveness;
 mod long_hellos;
 mod middlebox;
+mod neighbours;
 mod no_network;
 mod pipes;
 mod raw;

@@ -110,6 +110,25 @@ fn a_phone_that_has_done_its_work_pings_only_every_20_s() {
 }
 
 #[test]
+fn a_payer_pings_once_before_that() {
+    let mut world = World::new(Shape { phones: 2, phone_rtt_ms: 300, ..Shape::default() });
+    world.pay(HERO, OTHER, 5000, Expiry::After(43_200)).unwrap();
+    world.wake(HERO);
+    assert!(world.run_until(10_000, |it| it.wallet(HERO).is_synced()));
+    let said = Rc::new(RefCell::new(Said::default()));
+    let counter = said.clone();
+    world.tap(move |frame, _| {
+        counter.borrow_mut().count(frame);
+        Action::Pass
+    });
+    let pings = [6000, 2000, 18_000].map(|ms| {
+        world.run_for(ms);
+        said.take().0.get(&("up", "Ping".into())).map_or(0, |it| it.0)
+    });
+    assert_eq!(pings, [0, 1, 0]);
+}
+
+#[test]
 fn a_wake_says_no_more_than_its_best_so_far() {
     assert_within_limits(
         1,

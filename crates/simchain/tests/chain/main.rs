@@ -3,6 +3,7 @@
 mod answers;
 mod blocks;
 mod conversion;
+mod crowds;
 mod cycling;
 mod junk;
 mod mempool;
