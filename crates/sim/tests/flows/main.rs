@@ -58,6 +58,7 @@ mod trickles;
 mod waiting_phones;
 mod waits;
 mod waivers;
+mod young_channels;
 
 use common::{AMOUNT, closers, hold, shown, visit};
 use tallyfern_sim::{Action, Frame, World};

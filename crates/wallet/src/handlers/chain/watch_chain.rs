@@ -9,6 +9,7 @@ use crate::io::ChainAnswer;
 use crate::parts::chain::facts::Facts;
 use crate::parts::chain::{Answered, SeenCoins};
 use crate::records::coins::{OwnCoin, Wish};
+use crate::timing::UNHEARD_MS;
 
 /// After this many failed dials the phone looks at its funding itself, once.
 const UNREACHABLE_AFTER: u32 = 12;
@@ -82,12 +83,21 @@ impl WatchChainHandler<'_> {
     /// R22. The session neither waits for this, nor is disturbed unless something is undone.
     fn ask_again(&mut self) {
         let at_ms = self.chain.recheck_at_ms().unwrap_or(0);
-        if self.anchoring().is_due()
-            || self.chain.directory_check().is_wanted()
-            || (!self.unburied.is_empty() && self.effects.is_due(self.context, at_ms))
-        {
+        let is_due = self.anchoring().is_due()
+            || (!self.unburied.is_empty() && self.effects.is_due(self.context, at_ms));
+        if self.chain.directory_check().is_wanted() || (is_due && !self.awaits_greeting()) {
             self.ask_chain().ask_chain(BTreeSet::new(), Vec::new(), true);
         }
+    }
+
+    /// A relay that keeps phones in line is sparing the chain too, and no payment moves meanwhile. One
+    /// that was silent in the last wake may be gone.
+    fn awaits_greeting(&mut self) -> bool {
+        self.link.session().is_none()
+            && self.link.began_ms().is_some()
+            && self.channels.usable_home().is_some()
+            && !self.directory_lookup.follows_silence()
+            && !self.effects.is_due(self.context, self.context.online_since_ms() + UNHEARD_MS)
     }
 
     pub fn on_chain_answer(&mut self, answer: Option<ChainAnswer>) {
