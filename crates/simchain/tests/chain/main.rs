@@ -8,6 +8,7 @@ mod cycling;
 mod junk;
 mod mempool;
 mod padding;
+mod pairs;
 mod pins;
 mod power;
 mod replicas;
