@@ -12,10 +12,11 @@ mod samples;
 use std::collections::BTreeMap;
 
 use tallyfern_replica::StateView;
+use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::envelope::{Finding, GatedReveal, Share};
 use tallyfern_wire::tower::{FromTower, Grant, Ticket, ToTower};
-use tallyfern_wire::{ConnectionId, GroupId, Height, Preimage, Tag, TowerId, diary};
+use tallyfern_wire::{ConnectionId, GroupId, Height, Preimage, Tag, TowerId, codec, diary};
 
 use self::allowances::Allowances;
 pub(crate) use self::allowances::{Cargo, PaidFrom};
@@ -28,6 +29,7 @@ use self::memberships::Memberships;
 pub(crate) use self::needs::{Need, Prospect};
 use self::samples::{Sample, Samples};
 use crate::effects::{Effects, Timer};
+use crate::io::TurnNumber;
 pub(crate) use crate::parts::outgoing::Haste;
 use crate::parts::outgoing::Outgoing;
 use crate::parts::silence::{Lateness, Silence};
@@ -66,8 +68,8 @@ pub(crate) struct Answered {
     pub is_over: bool,
     /// It has a reveal, which is still shut.
     pub is_open_claim: bool,
-    /// Those of its reveal, once the towers' shares open that.
-    pub preimages: Option<Vec<Preimage>>,
+    /// Those of its reveal, once the towers' shares open that, and its key.
+    pub preimages: Option<(Vec<Preimage>, Secret)>,
 }
 
 struct TowerRequest {
@@ -81,6 +83,8 @@ struct TowerRequest {
     /// The phone has been told to turn to its second group.
     is_turned: bool,
     is_late: bool,
+    /// `None` if it may have waited for a ride.
+    sent_ms: Option<u64>,
 }
 
 stored!(Towers: grants, memberships, samples);
@@ -246,6 +250,19 @@ impl Towers {
         }
     }
 
+    /// Likewise, for one that must wait for the commit of `turn`.
+    pub fn tell_after(
+        &self,
+        turn: TurnNumber,
+        tower: TowerId,
+        message: &ToTower,
+        effects: &mut Effects,
+    ) {
+        if let TowerLink::Up { connection, .. } = self.link(tower) {
+            effects.send_after(turn, *connection, codec::encode(message));
+        }
+    }
+
     /// Sends each tower of `group` the `message` for its place there. Gives how many it has reached.
     pub fn ask(
         &mut self,
@@ -280,9 +297,20 @@ impl Towers {
             let shares = vec![None; awaited.len()];
             let sample = Sample { tag, uploader, penalties: u64::MAX };
             let (good, is_turned, is_late) = Default::default();
+            let sent_ms = (haste == Haste::Now).then_some(now_ms);
             self.requests.insert(
                 key,
-                TowerRequest { sample, group, reveal, awaited, shares, good, is_turned, is_late },
+                TowerRequest {
+                    sample,
+                    group,
+                    reveal,
+                    awaited,
+                    shares,
+                    good,
+                    is_turned,
+                    is_late,
+                    sent_ms,
+                },
             );
         }
         reached
@@ -339,7 +367,7 @@ impl Towers {
         }
         request.shares[place] = answer.share;
         request.good += usize::from(answer.attestation.finding == Finding::Good);
-        let preimages = request.reveal.as_ref().and_then(|reveal| reveal.open(&request.shares));
+        let preimages = request.reveal.as_ref().and_then(|it| it.open_with_key(&request.shares));
         let has_quorum = request.good >= directory.quorum(group)
             && request.reveal.is_some() == preimages.is_some();
         request.sample.penalties = request.sample.penalties.min(answer.attestation.penalties);
@@ -355,8 +383,12 @@ impl Towers {
                 lateness.end();
             }
         }
-        if is_over {
-            self.requests.remove(&key);
+        if is_over && let Some(sent_ms) = self.requests.remove(&key).and_then(|it| it.sent_ms) {
+            for member in directory.group(group) {
+                if let TowerLink::Up { outgoing, .. } = self.link_mut(member.id) {
+                    outgoing.time_answer(now_ms.saturating_sub(sent_ms));
+                }
+            }
         }
         Some(Answered { tag, group, has_quorum, is_over, is_open_claim, preimages })
     }

@@ -13,11 +13,16 @@ use crate::parts::towers::route::Route;
 use crate::retries::Pause;
 use crate::timing::{GAP_MS, PAGE_RETRIES};
 
+/// A payee waits for a docket, and slow towers may answer its first try after every way has had one.
+const KEPT_DOCKET_TRIES: usize = 8;
+
 const PROBE_PAUSE_MS: u64 = 20_000;
 
 /// For one spell of coverage.
 #[derive(Default)]
 pub(crate) struct Courier {
+    /// Then a page counts as stored only with as many towers as a claim needs.
+    is_for_dockets: bool,
     route: Route,
     /// The index of the channel for which that was chosen.
     channel: Option<u32>,
@@ -64,6 +69,10 @@ pub(crate) enum Result {
 }
 
 impl Courier {
+    pub fn for_dockets() -> Self {
+        Self { is_for_dockets: true, ..Self::default() }
+    }
+
     pub fn route(&self) -> Route {
         self.route
     }
@@ -151,9 +160,10 @@ impl Courier {
         }
         self.noticed.extend(errand.is_notice.then_some(errand.group));
         self.waiting_since_ms = self.waiting_since_ms.filter(|_| errand.through.is_none());
-        // Only the last try that was given up is kept.
+        // Only the last tries that were given up are kept.
+        let kept = if self.is_for_dockets { KEPT_DOCKET_TRIES } else { 1 };
         let mut earlier = self.errands.iter().rev().filter(|(_, it)| it.page == errand.page);
-        if let Some((&number, _)) = earlier.nth(1).filter(|_| !errand.is_notice) {
+        if let Some((&number, _)) = earlier.nth(kept).filter(|_| !errand.is_notice) {
             self.errands.remove(&number);
         }
         self.last_request += 1;
@@ -163,6 +173,24 @@ impl Courier {
 
     pub fn errand(&self, number: u32) -> Option<&Errand> {
         self.errands.get(&number)
+    }
+
+    /// For one that the relay was to keep until now.
+    pub fn set_limit(&mut self, number: u32, until_ms: u64) {
+        self.errands.entry(number).and_modify(|it| it.until_ms = Some(until_ms));
+    }
+
+    pub fn forget(&mut self, page: PageId) {
+        self.errands.retain(|_, it| it.page != page);
+    }
+
+    /// The relay has dropped it, whether or not the phone was waiting for it yet.
+    pub fn on_dropped(&mut self, number: u32, now_ms: u64) {
+        if self.errand(number).is_some_and(|it| it.through.is_some()) {
+            self.set_limit(number, now_ms);
+            self.give_up(number, now_ms);
+            self.errands.remove(&number);
+        }
     }
 
     /// Gives up those that are overdue, and forgets those whose session has ended. Gives the next limit.
@@ -193,8 +221,9 @@ impl Courier {
         let errand = self.errands.get_mut(&number)?;
         errand.findings.entry(tower).or_insert((finding, room));
         let count = |of| errand.findings.values().filter(|it| it.0 == of).count();
+        let quorum = if self.is_for_dockets { Directory::claim_quorum } else { Directory::quorum };
         let (size, quorum) =
-            (directory.group(errand.group).count(), directory.quorum(errand.group));
+            (directory.group(errand.group).count(), quorum(directory, errand.group));
         if count(Finding::Good) >= quorum {
             let rooms = errand.findings.values().filter(|it| it.0 == Finding::Good);
             let room = rooms.map(|it| it.1).max().unwrap_or_default();
