@@ -52,11 +52,11 @@ With this rule off, which stands for a lossy network, the other changes gave 69 
 
 The storm at a sixtieth of its size on 5 relays and 8 towers in three sites, with a machine killed. Old and new ran alternately on seven quiet cores, and all audits were clean.
 
-| ms | 436afd25, three runs | now, four runs, of which the first two still copied outcomes |
+| ms | 436afd25, three runs | now, five runs, of which the first two still copied outcomes |
 | --- | --- | --- |
-| Wake to paid, p50 | 1,292; 1,293; 1,300 | 1,310; 1,294; 1,283; 1,290 |
-| p99 | 1,795; 1,757; 1,950 | 1,878; 1,744; 1,834; 1,760 |
-| Pay to saved, p99 | 1,553; 1,543; 1,633 | 1,541; 1,562; 1,616; 1,548 |
+| Wake to paid, p50 | 1,292; 1,293; 1,300 | 1,310; 1,294; 1,283; 1,290; 1,289 |
+| p99 | 1,795; 1,757; 1,950 | 1,878; 1,744; 1,834; 1,760; 1,770 |
+| Pay to saved, p99 | 1,553; 1,543; 1,633 | 1,541; 1,562; 1,616; 1,548; 1,541 |
 | Packets on phones' links, with the chain's | 307,000 | 269,000 |
 
 The waits are the same, on 12% fewer packets. All figures here are from before dockets.
