@@ -9,7 +9,7 @@ use bytes::BytesMut;
 use tokio::sync::Notify;
 
 use crate::budget::{Budget, Share};
-use crate::datagram::Experience;
+use crate::datagram::{Experience, Haste};
 use crate::framing::{put_frame, take_front};
 use crate::{CloseCause, Limits, Source};
 
@@ -31,6 +31,9 @@ impl From<CloseCause> for Ending {
 
 struct Queue {
     stream: BytesMut,
+    /// All that has ever been queued, and where the last frame in it ends that is awaited.
+    pushed_bytes: u64,
+    awaited_bytes: u64,
     /// Since all was last written, as the allocation stays until then.
     peak_bytes: usize,
     share: Share,
@@ -43,6 +46,7 @@ pub struct Outbox {
     pub limits: Limits,
     pub budget: Option<Arc<Budget>>,
     is_proven: AtomicBool,
+    is_sure: AtomicBool,
     vouched_bytes: AtomicUsize,
     source: OnceLock<Source>,
     queue: Mutex<Queue>,
@@ -59,6 +63,8 @@ impl Outbox {
             let share = Share::new(budget.clone(), own.clone());
             let queue = Queue {
                 stream: BytesMut::new(),
+                pushed_bytes: 0,
+                awaited_bytes: 0,
                 peak_bytes: 0,
                 share,
                 ending: None,
@@ -70,6 +76,7 @@ impl Outbox {
                 limits,
                 budget,
                 is_proven,
+                is_sure: AtomicBool::new(false),
                 vouched_bytes: AtomicUsize::new(0),
                 source,
                 queue: Mutex::new(queue),
@@ -88,6 +95,15 @@ impl Outbox {
 
     pub fn note_proof(&self) {
         self.is_proven.store(true, Relaxed);
+    }
+
+    /// Whether a datagram on this link is all but sure to arrive.
+    pub fn is_sure(&self) -> bool {
+        self.is_sure.load(Relaxed)
+    }
+
+    pub fn set_sure(&self, is_sure: bool) {
+        self.is_sure.store(is_sure, Relaxed);
     }
 
     pub fn vouch(&self, bytes: usize) {
@@ -128,12 +144,21 @@ impl Outbox {
         self.queue.lock().expect("no holder panics")
     }
 
+    /// The stream is in order, so all before an awaited frame is awaited too.
+    pub fn awaited_bytes(&self) -> u64 {
+        self.queue().awaited_bytes
+    }
+
     pub fn push(&self, frame: &[u8]) {
+        self.push_with(frame, Haste::Awaited);
+    }
+
+    pub fn push_with(&self, frame: &[u8], haste: Haste) {
         let mut queue = self.queue();
         if queue.ending.is_some() {
             return;
         }
-        let limit_bytes = self.limits.max_queued_bytes;
+        let (limit_bytes, before_bytes) = (self.limits.max_queued_bytes, queue.stream.len());
         let queued = put_frame(&mut queue.stream, frame, self.limits.max_frame_bytes);
         match queued {
             Err(cause) => self.end_locked(queue, Ending::Fail(cause)),
@@ -141,12 +166,16 @@ impl Outbox {
                 self.end_locked(queue, Ending::Fail(CloseCause::QueueFull { limit_bytes }));
             }
             Ok(()) => {
+                queue.pushed_bytes += (queue.stream.len() - before_bytes) as u64;
+                if haste == Haste::Awaited {
+                    queue.awaited_bytes = queue.pushed_bytes;
+                }
                 let Queue { stream, peak_bytes, share, .. } = &mut *queue;
                 *peak_bytes = stream.len().max(*peak_bytes);
                 let evicted = share.set(*peak_bytes);
                 drop(queue);
                 self.wake_writer();
-                if frame.len() > PING_BYTES {
+                if frame.len() > PING_BYTES && haste == Haste::Awaited {
                     self.business.notify_waiters();
                 }
                 evicted.cut_off();
@@ -163,7 +192,7 @@ impl Outbox {
         self.bell.get().map_or_else(|| self.writable.notify_one(), Waker::wake_by_ref);
     }
 
-    /// Waits until the owner sends more than a ping.
+    /// Waits until the owner sends more than a ping, and awaits it.
     pub async fn next_business(&self) {
         self.business.notified().await;
     }

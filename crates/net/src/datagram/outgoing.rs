@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 
 use super::incoming::MAX_STRETCHES;
-use super::round_trip::{COPY_AFTER, RoundTrip, SLOW_BYTE, Tries};
+use super::round_trip::{ACK_DELAY, COPY_AFTER, LONE_ACK_DELAY, RoundTrip, SLOW_BYTE, Tries};
 use super::width::Width;
 use super::{Kind, MAX_WINDOW_BYTES, Packet, WINDOW_BYTES};
 use crate::CloseCause;
@@ -38,6 +38,11 @@ const STALLED_LOSSES: u8 = 4;
 /// Where datagrams are trusted, it takes so many more of either. On a fast link that is about 6 s.
 pub const TRUSTED_TRIES: u8 = 3;
 
+/// A phone pings after 20 s of silence, and tries are up to 8 s apart.
+const DESERTED: Duration = Duration::from_secs(12);
+/// A slow link needs longer for so many tries.
+const DESERTED_ROUND: u32 = 5;
+
 #[derive(Default)]
 pub struct Outgoing {
     /// From `start` on. What went into a pipe is not kept.
@@ -46,12 +51,17 @@ pub struct Outgoing {
     /// All before it has gone into a pipe or a flight.
     sent: u64,
     acknowledged: u64,
+    /// Nobody waits for what lies past it.
+    awaited: u64,
     /// All that is kept has gone as a [`Kind::Reply`], and counts as unsent once anything else happens.
     has_replied: bool,
     /// In order of offset.
     flights: Vec<Flight>,
     /// Acknowledgements that keep coming show a queue, not a loss.
     progress_at: Duration,
+    /// When the last packet came, and when the last flight began.
+    heard_at: Duration,
+    started_at: Duration,
     /// Until then the dial's own bytes may stand between a flight and its acknowledgement.
     dial_clears_at: Duration,
     largest_arrived_bytes: usize,
@@ -69,6 +79,10 @@ pub struct Outgoing {
 struct Flight {
     range: Range<u64>,
     tries: Tries,
+    /// It gets these once something is awaited that it would hold up.
+    withheld_copies: u8,
+    /// How long the peer may keep its acknowledgement back.
+    ack_delay: Duration,
     /// Something that was sent later has arrived.
     is_overtaken: bool,
     /// How often it has been sent again for that.
@@ -103,12 +117,20 @@ impl Flight {
     /// A loss among packets that arrive is no reason to wait longer for the next.
     fn note_retry(&mut self, now: Duration, with_copy: bool) {
         let copies = u8::from(with_copy && self.is_original());
+        self.ack_delay = ACK_DELAY;
         if std::mem::take(&mut self.is_overtaken) {
             (self.tries, self.losses) = (Tries::first(now, copies), self.losses.saturating_add(1));
         } else {
             self.tries.note_retry(now, copies);
         }
     }
+}
+
+/// What an acknowledgement shows of the flights that had been sent again.
+#[derive(Default)]
+pub struct Retries {
+    pub was_held_up: bool,
+    pub was_lost: bool,
 }
 
 pub struct Piece {
@@ -124,7 +146,12 @@ fn slow_time(range: &Range<u64>) -> Duration {
 impl Outgoing {
     pub fn push(&mut self, bytes: BytesMut) {
         self.kept.unsplit(bytes);
+        self.awaited = self.end();
         self.doubt_reply();
+    }
+
+    pub fn await_only(&mut self, bytes: u64) {
+        self.awaited = bytes;
     }
 
     pub fn take_reply(&mut self) -> Option<Piece> {
@@ -175,27 +202,44 @@ impl Outgoing {
         self.flights.iter().any(Flight::is_stalled)
     }
 
+    /// Whether the oldest flight has gone again twice, and no packet has come since it last did.
+    pub fn is_unanswered(&self) -> bool {
+        let tries = self.flights.first().map(|it| it.tries);
+        tries.is_some_and(|it| it.round() >= STALLED_ROUND && it.began() > self.heard_at)
+    }
+
+    /// Whether the peer has most likely lost its coverage. If not, its next ping comes before another
+    /// try would, or soon enough for what nobody awaits.
+    pub fn is_deserted(&self) -> bool {
+        if self.awaited <= self.start {
+            return self.is_unanswered();
+        }
+        let stirred_at = self.heard_at.max(self.started_at);
+        let tries = self.flights.first().map(|it| it.tries);
+        tries.is_some_and(|it| it.round() >= DESERTED_ROUND && it.began() >= stirred_at + DESERTED)
+    }
+
     pub fn is_long_stalled(&self) -> bool {
         self.flights.iter().any(|it| it.has_been_stalled_for(TRUSTED_TRIES))
     }
 
-    /// Tells whether something was sent again that had only been held up.
     pub fn acknowledge(
         &mut self,
         now: Duration,
         &Packet { received, ref early, .. }: &Packet,
         round_trip: Option<Duration>,
         width: &mut Width,
-    ) -> Result<bool, CloseCause> {
+    ) -> Result<Retries, CloseCause> {
         if received > self.end() {
             return Err(CloseCause::Corrupt);
         }
+        self.heard_at = now;
         let early = early.iter().map(|&(a, b)| received + u64::from(a)..received + u64::from(b));
         let has_arrived = |Flight { range, .. }: &mut Flight| {
             range.end <= received
                 || early.clone().any(|it| it.start <= range.start && range.end <= it.end)
         };
-        let (mut latest, mut was_held_up) = (None, false);
+        let (mut latest, mut retries) = (None, Retries::default());
         for flight in self.flights.extract_if(.., has_arrived) {
             self.largest_arrived_bytes = self.largest_arrived_bytes.max(flight.bytes());
             self.delivered_bytes += flight.bytes() as u64;
@@ -207,8 +251,9 @@ impl Outgoing {
             // An answer that comes too soon is to an earlier sending.
             if flight.is_original() || round_trip.is_some_and(|it| it <= took + STAMP_ERROR) {
                 latest = latest.max(Some(flight.turn()));
+                retries.was_lost |= !flight.is_original();
             } else {
-                was_held_up |= round_trip.is_some() && flight.tries.round() > 0;
+                retries.was_held_up |= round_trip.is_some() && flight.tries.round() > 0;
             }
         }
         // A full list says nothing of what lies past its end.
@@ -221,7 +266,7 @@ impl Outgoing {
         }
         self.acknowledged = self.acknowledged.max(received);
         self.forget_up_to(received);
-        Ok(was_held_up)
+        Ok(retries)
     }
 
     /// For bytes that need never be sent again.
@@ -283,16 +328,23 @@ impl Outgoing {
         }
         let range = self.sent..self.reach().min(self.sent + room as u64);
         let copies = wanted_copies((range.end - range.start) as usize);
-        let tries = Tries::first(now, copies.min(self.room_for_copies(width)));
+        let copies = copies.min(self.room_for_copies(width));
+        let withheld_copies = if range.start < self.awaited { 0 } else { copies.min(1) };
+        let tries = Tries::first(now, if range.start < self.awaited { copies } else { 0 });
+        for flight in self.flights.iter_mut().filter(|_| tries.has_copy_left()) {
+            flight.tries.add_copies(std::mem::take(&mut flight.withheld_copies));
+        }
         if self.flights.is_empty() {
             self.copied_at = now;
         }
-        self.sent = range.end;
+        (self.sent, self.started_at) = (range.end, now);
         self.count_original(now, &range);
         self.count_load(now, (range.end - range.start) as usize);
         self.flights.push(Flight {
             range: range.clone(),
             tries,
+            withheld_copies,
+            ack_delay: ACK_DELAY,
             is_overtaken: false,
             losses: 0,
             delivered_bytes: self.delivered_bytes,
@@ -300,11 +352,34 @@ impl Outgoing {
         Some(self.piece(range, Kind::Plain))
     }
 
+    /// For the `piece` that has just begun a flight. A backlog needs its acknowledgements soon.
+    pub fn leave_alone(&mut self, piece: Piece, is_proven: bool) -> Piece {
+        let is_small = self.kept.len() <= MAX_COPIED_BYTES;
+        let Some(flight) = self.flights.last_mut().filter(|_| is_small) else { return piece };
+        flight.ack_delay = if is_proven { LONE_ACK_DELAY } else { ACK_DELAY };
+        Piece { kind: Kind::Lone, ..piece }
+    }
+
+    /// Puts the copies of the last flights in front of the `piece` that has just begun one, while all
+    /// fits in `room`. They then cost no packet.
+    pub fn add_riders(&mut self, now: Duration, piece: Piece, room: usize) -> Piece {
+        let (mut start, end) = (piece.offset, self.sent);
+        for Flight { range, tries, .. } in self.flights.iter_mut().rev().skip(1) {
+            if range.end != start || end - range.start > room as u64 || !tries.has_copy_left() {
+                break;
+            }
+            tries.note_ride(now);
+            start = range.start;
+        }
+        if start == piece.offset { piece } else { self.piece(start..end, piece.kind) }
+    }
+
     /// Copies use only what the link would leave idle within a round trip.
     fn room_for_copies(&self, width: &Width) -> u8 {
         let load = (self.flying_bytes() + self.end() - self.sent) as usize;
         match self.kept.len() {
             ..=PING_BYTES => 0,
+            _ if self.is_unanswered() => 0,
             _ if width.is_wide() => (width.window_bytes() / load).min(2) as u8,
             bytes if bytes > MAX_COPIED_BYTES => 0,
             _ => 1 + u8::from(!width.is_narrow()),
@@ -344,11 +419,15 @@ impl Outgoing {
         if flight.is_overtaken {
             return Some(tries.latest() + round_trip.at_most());
         }
+        // One flight is enough to find out whether a silent peer is back.
+        if index > 0 && self.is_unanswered() {
+            return None;
+        }
         // On a slow link the others are most likely queued behind the first. A new link may be one.
         let is_untried = self.delivered_bytes == 0 && self.kept.len() > MAX_UNTRIED_BYTES;
         (index == 0 || flight.losses > 0 || !(round_trip.is_slow() || is_untried)).then(|| {
             tries.began().max(self.progress_at).max(self.dial_clears_at)
-                + round_trip.patience(tries.round(), flight.bytes())
+                + round_trip.patience_with(flight.ack_delay, tries.round(), flight.bytes())
         })
     }
 
@@ -372,8 +451,9 @@ impl Outgoing {
     ) -> Option<Piece> {
         let is_due = |&index: &usize| self.retry_due(index, round_trip).is_some_and(|at| at <= now);
         let index = (0..self.flights.len()).find(is_due)?;
-        let with_copy = width.is_wide() || self.flying_bytes() <= MAX_COPIED_BYTES as u64;
         let mut retried = self.flights[index].clone();
+        let with_copy = retried.range.start < self.awaited
+            && (width.is_wide() || self.flying_bytes() <= MAX_COPIED_BYTES as u64);
         retried.note_retry(now, with_copy);
         let range = self.cut(index, room(retried.bytes(), retried.is_stalled()));
         self.flights[index] = Flight { range: range.clone(), ..retried };
@@ -385,21 +465,25 @@ impl Outgoing {
         &mut self,
         now: Duration,
         round_trip: &RoundTrip,
-        room: usize,
+        (room, sure): (usize, usize),
     ) -> Option<Piece> {
         let due = |(index, flight)| Some((self.copy_due(flight, round_trip)?, index));
         let first = self.flights.iter().enumerate().filter_map(due).min();
         let (_, index) = first.filter(|&(due, _)| due <= now)?;
         let mut range = self.cut(index, room);
         self.flights[index].tries.note_copy(now);
-        // Small flights that left about together share their copies.
+        // Small flights share their copies. A slow link has time only for those that left together.
         let soon = self.flights[index].tries.began() + TOGETHER;
+        let (soon, room) = if round_trip.is_slow() { (soon, room) } else { (now, room.min(sure)) };
         for next in &mut self.flights[index + 1..] {
             let fits = next.range.start == range.end && next.range.end <= range.start + room as u64;
             if !fits || !next.tries.has_copy_left() || next.tries.began() > soon {
                 break;
             }
-            next.tries.note_copy(now);
+            match next.tries.copy_due(round_trip) {
+                Some(due) if due > now + TOGETHER => next.tries.note_ride(now),
+                _ => next.tries.note_copy(now),
+            }
             range.end = next.range.end;
         }
         self.copied_at = self.copied_at.max(now) + slow_time(&range);

@@ -21,6 +21,7 @@ mod expiries;
 mod grants;
 mod handovers;
 mod histories;
+mod idle_redials;
 mod interrupted;
 mod large_backups;
 mod last_words;
@@ -58,6 +59,7 @@ mod trickles;
 mod waiting_phones;
 mod waits;
 mod waivers;
+mod young_channels;
 
 use common::{AMOUNT, closers, hold, shown, visit};
 use tallyfern_sim::{Action, Frame, World};
