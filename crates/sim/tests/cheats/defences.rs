@@ -190,7 +190,8 @@ fn a_refund_of_one_payment_does_not_keep_the_payee_from_claiming_its_batch() {
 
 /// How long the payer's next penalty record takes to reach a quorum, from when it is saved.
 fn cover_ms(world: &mut World) -> u64 {
-    world.pay(PAYER, PAYEE, AMOUNT, Expiry::After(FAR)).unwrap();
+    // With a fixed expiry it is one update, however long the relay stalls.
+    world.pay(PAYER, PAYEE, AMOUNT, Expiry::At(world.height() + FAR)).unwrap();
     world.wake(PAYER);
     assert!(world.run_until(300_000, |it| own_channel(it, PAYER).state().number == 1));
     let since_ms = world.now_ms();

@@ -50,6 +50,7 @@ fn a_relay_that_checks_no_guess_can_stretch_a_hold_by_an_eighth_at_most() {
             Action::Pass
         });
         let life = hold(&mut world, PAYEE, PAYER, DAY) - world.height();
-        assert!(life <= LIFE + LIFE / 8 && (life > LIFE) == is_stretched, "{by_ms} ms: {life}");
+        let is_longer = life > LIFE + LIFE / 200;
+        assert!(life <= LIFE + LIFE / 8 && is_longer == is_stretched, "{by_ms} ms: {life}");
     }
 }

@@ -1,14 +1,16 @@
 //! A payer whose wake ends before its payment is saved, and who returns much later.
 
 use tallyfern_sim::{Party, Shape, World};
-use tallyfern_wallet::{Expiry, OutgoingStage};
+use tallyfern_wallet::{Event, Expiry, OutgoingStage};
 use tallyfern_wire::Height;
-use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::phone::{Rejection, ToRelay};
 
 use crate::scene::*;
 
 const LIFE: Height = 4000;
 const RTT_MS: u64 = 300;
+/// Of the wake in which the payment is offered again.
+const WAKE_MS: u64 = 10 * RTT_MS;
 const PAYERS_UP: (Party, Party) = (Party::Phone(PAYER), PAYERS_RELAY);
 
 /// What is lost as the payer's wake ends.
@@ -47,6 +49,24 @@ fn pay_in_a_short_wake(lost: Lost, blocks: Height) -> World {
     world
 }
 
+/// Runs `then` for each way to be cut, with the next wake cut too at each moment.
+fn cut_again(step_ms: usize, mut then: impl FnMut(World, (Lost, u64))) {
+    for lost in ALL_LOST {
+        for after_ms in (0..WAKE_MS).step_by(step_ms) {
+            let mut world = pay_in_a_short_wake(lost, LIFE / 20);
+            world.wake(PAYER);
+            world.run_for(after_ms);
+            world.vanish(PAYER);
+            then(world, (lost, after_ms));
+        }
+    }
+}
+
+/// How often the payee has received the order. A run ends with another payment.
+fn paid(world: &World) -> usize {
+    world.events(PAYEE).filter(|it| matches!(it, Event::Received { amount: AMOUNT, .. })).count()
+}
+
 /// The stages of the order's lines in the history.
 fn lines(world: &World) -> Vec<OutgoingStage> {
     let lines = world.env.phone_stores[PAYER].payments.values().filter_map(|it| it.outgoing());
@@ -54,19 +74,89 @@ fn lines(world: &World) -> Vec<OutgoingStage> {
 }
 
 #[test]
-#[should_panic(expected = "blocks are left")]
 fn a_payment_has_its_whole_time_from_the_wake_in_which_it_is_saved() {
     for lost in ALL_LOST {
-        for blocks in [LIFE / 2, 5, 30, LIFE + 50] {
+        for blocks in [5, 30, LIFE / 2, LIFE + 50] {
             let mut world = pay_in_a_short_wake(lost, blocks);
             let woke_at = world.height();
             world.wake(PAYER);
             wait(&mut world, |world| world.wallet(PAYER).is_synced());
             assert_eq!((shown!(world, PAYER, Saved), shown!(world, PAYER, Rejected)), (1, 0));
             let life = last_expiry(&world, PAYER) - woke_at;
-            assert!((LIFE..=LIFE + LIFE / 100).contains(&life), "{life} blocks are left: {lost:?}");
+            assert!((LIFE..=LIFE + LIFE / 100).contains(&life), "{life}: {lost:?}, {blocks}");
             finish_with_no_close(&mut world);
             assert!(matches!(lines(&world)[..], [OutgoingStage::Delivered { .. }]));
         }
     }
+}
+
+#[test]
+fn a_payer_that_is_soon_back_only_signs() {
+    for lost in ALL_LOST {
+        let mut world = pay_in_a_short_wake(lost, 5);
+        let up = Heard::between(&mut world, PAYERS_UP);
+        visit(&mut world, PAYER);
+        let is_again = |it: &ToRelay| matches!(it, ToRelay::CallOff(_) | ToRelay::Offer(_));
+        assert_eq!((up.count(is_again), shown!(world, PAYER, Saved)), (0, 1));
+    }
+}
+
+#[test]
+fn a_payer_whose_wakes_keep_being_cut_pays_once() {
+    cut_again(300, |mut world, case| {
+        world.restart_phone(PAYER);
+        world.mine(100);
+        finish_with_no_close(&mut world);
+        let is_delivered = matches!(lines(&world)[..], [OutgoingStage::Delivered { .. }]);
+        assert!(is_delivered && paid(&world) == 1, "{case:?}");
+    });
+}
+
+#[test]
+fn a_restore_at_any_moment_shows_one_line_at_most_and_rejects_nothing_that_is_paid() {
+    let mut payments = 0;
+    cut_again(150, |mut world, case| {
+        world.restore_from_seed(PAYER);
+        world.finish();
+        match (paid(&world), shown!(world, PAYER, Rejected), &lines(&world)[..]) {
+            (0, _, [] | [OutgoingStage::Rejected(_) | OutgoingStage::Elsewhere]) => {}
+            (1, 0, [OutgoingStage::Delivered { .. }]) => payments += 1,
+            wrong => panic!("{wrong:?}: {case:?}"),
+        }
+    });
+    assert!(payments >= ALL_LOST.len());
+}
+
+#[test]
+fn a_cancel_or_a_close_at_any_moment_ends_it_unless_it_is_saved() {
+    let ends: [fn(&mut World); 2] = [|it| it.cancel(PAYER, 0), |it| it.close(PAYER).unwrap()];
+    for end in ends {
+        cut_again(300, |mut world, case @ (_, after_ms)| {
+            end(&mut world);
+            world.finish();
+            let shown = [shown!(world, PAYER, Rejected), paid(&world)];
+            assert!(shown == [1, 0] || (shown == [0, 1] && after_ms > 3 * RTT_MS), "{case:?}");
+            assert_eq!(lines(&world).len(), 1);
+        });
+    }
+}
+
+#[test]
+fn it_is_not_offered_again_once_its_day_in_the_outbox_is_over() {
+    let mut world = pay_in_a_short_wake(Lost::Proposal, LIFE / 2);
+    world.reboot_phone(PAYER, None);
+    world.shift_clock(PAYER, 25 * 3_600_000);
+    visit(&mut world, PAYER);
+    assert_eq!(lines(&world), [OutgoingStage::Rejected(Rejection::Unsent)]);
+    finish_with_no_close(&mut world);
+}
+
+/// With one, a relay could have a restored wallet call the order rejected, though it was paid.
+#[test]
+fn the_relay_gets_no_receipt_for_a_hold_whose_order_goes_on() {
+    let mut world = pay_in_a_short_wake(Lost::Proposal, LIFE / 2);
+    let up = Heard::between(&mut world, PAYERS_UP);
+    visit(&mut world, PAYER);
+    assert!(up.count(|it| matches!(it, ToRelay::CallOff(_))) > 0);
+    assert_eq!(up.count(|it| matches!(it, ToRelay::Receipt(..))), 0);
 }

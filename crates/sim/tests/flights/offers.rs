@@ -35,7 +35,7 @@ fn is_look_again(message: &ToPhone) -> bool {
 #[test]
 fn an_offer_whose_greeting_was_lost_keeps_its_terms_until_the_next() {
     let mut world = new_world(shape());
-    let expiry = world.height() + 43_200;
+    let expiry = world.height() + 43_200 + 43_200 / 200;
     world.pay(PAYEE, PAYER, AMOUNT, DAY).unwrap();
     world.wake(PAYEE);
     lose(&mut world, DOWN, is_welcome);
@@ -49,8 +49,8 @@ fn an_offer_whose_greeting_was_lost_keeps_its_terms_until_the_next() {
 }
 
 #[test]
-fn an_offer_in_a_hello_that_comes_late_is_made_once_or_has_lapsed() {
-    for (blocks, is_saved) in [(5, true), (175, false)] {
+fn an_offer_in_a_hello_that_comes_late_is_saved_once() {
+    for blocks in [5, 175] {
         let mut world = new_world(shape());
         world.pay(PAYEE, PAYER, AMOUNT, LONG).unwrap();
         let hellos = record_hellos(&mut world, false);
@@ -61,13 +61,13 @@ fn an_offer_in_a_hello_that_comes_late_is_made_once_or_has_lapsed() {
         world.run_to_height(world.height() + blocks);
         visit(&mut world, PAYEE);
         let shown = (shown!(world, PAYEE, Saved), shown!(world, PAYEE, Rejected));
-        assert_eq!(shown, (is_saved.into(), (!is_saved).into()));
+        assert_eq!(shown, (1, 0));
         finish_with_no_close(&mut world);
     }
 }
 
 #[test]
-fn a_hold_that_lapsed_in_an_unseen_draft_is_rejected() {
+fn a_hold_that_lapsed_in_an_unseen_draft_is_offered_again() {
     let mut world = new_world(shape());
     hold(&mut world, PAYER, PAYEE, DAY);
     // The lock of a first draft is kept, so the next greeting has a draft.
@@ -77,7 +77,8 @@ fn a_hold_that_lapsed_in_an_unseen_draft_is_rejected() {
     assert_eq!(world.hosted_channel(PAYEE).draft_changes().unwrap().added.len(), 1);
     world.run_to_height(world.height() + 175);
     visit(&mut world, PAYEE);
-    assert_eq!((shown!(world, PAYEE, Rejected), shown!(world, PAYEE, Received)), (1, 1));
+    assert_eq!((shown!(world, PAYEE, Saved), shown!(world, PAYEE, Received)), (1, 1));
+    assert_eq!(shown!(world, PAYEE, Rejected), 0);
     finish_with_no_close(&mut world);
 }
 

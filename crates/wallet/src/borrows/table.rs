@@ -133,6 +133,15 @@ handler! {
 }
 
 handler! {
+    renew_order: RenewOrderHandler;
+    changes diary, outgoing;
+    lends diary_calls, incoming, last_height, link, offered_early, unopened, visits, waits;
+    reads backup_fetch, chain, channels, directory, funds, link_history, ownership, purses, recovery,
+        relays, silences, towers, unburied, wake_token;
+    calls acknowledge_end, end_payment, payments;
+}
+
+handler! {
     leave_old_disks: LeaveOldDisksHandler;
     changes link, outgoing, visits;
     lends chain, channels, diary_calls, funds, incoming, last_height, offered_early, unopened,
@@ -573,6 +582,7 @@ impl Parts {
     announce_move!(pub);
     take_directory!(pub);
     refresh_directory!(pub);
+    renew_order!(pub);
     repay_debt!(pub);
     suspect_close!(pub);
     find_directory!(pub);

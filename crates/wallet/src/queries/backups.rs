@@ -5,7 +5,6 @@ use tallyfern_wire::backup::Generation;
 use crate::borrows::BackupsQuery;
 use crate::records::coins::Wish;
 use crate::records::home::Home;
-use crate::records::outgoing::OutgoingStage;
 
 impl BackupsQuery<'_> {
     pub fn is_fetching_backups(&self) -> bool {
@@ -69,7 +68,8 @@ impl BackupsQuery<'_> {
                 !session.inbox.is_empty()
                     || session.inbox.has_more()
                     || self.incoming.iter().any(|got| !got.guarded && !got.settled)
-                    || self.outgoing.iter().any(|sent| sent.stage == OutgoingStage::Queued)
+                    // One that has lapsed waits for a page.
+                    || self.outgoing.iter().any(|sent| sent.is_queued() && !sent.has_lapsed())
             };
             session.offers.has_more_outcomes()
                 || (self.link.slow_round_trip_ms().is_some() && has_work() && !self.is_diary_full())

@@ -7,6 +7,7 @@ mod closes;
 mod conversation;
 mod features;
 mod heights;
+mod lapses;
 mod limits;
 mod money;
 mod payments;

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use tallyfern_wire::Height;
-use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, MAX_EXPIRY_BLOCKS};
+use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, MAX_EXPIRY_BLOCKS, Margins};
 use tallyfern_wire::directory::Directory;
 use tallyfern_wire::invoice::Invoice;
 
@@ -13,6 +13,16 @@ use crate::records::outgoing::Expiry;
 /// For the payment to be saved, and for a payee that is awake to be paid: 30 s.
 const LEAST_BLOCKS_TO_COLLECT: Height = 15;
 const UNITS: [(char, u64); 4] = [('d', 86_400), ('h', 3600), ('m', 60), ('s', 1)];
+
+/// How many blocks later than its locking a payment's life may start: 1% of its time to collect.
+pub(crate) fn leeway(life: Height, margins: Margins) -> Height {
+    (margins.blocks_to_collect(life) / 100).min(MAX_EXPIRY_BLOCKS.saturating_sub(life))
+}
+
+/// A life starts so many blocks after its offer, so that a payer who is soon back need only sign.
+pub(crate) fn head_start(life: Height, margins: Margins) -> Height {
+    leeway(life, margins) / 2
+}
 
 /// Whole seconds, written like `2h` or `1d12h`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -167,6 +167,25 @@ impl Outgoing {
         self.is_queued() && self.handling.called_off().is_some()
     }
 
+    /// Its relay has ended it as never saved, and that is not shown yet.
+    pub(crate) fn has_lapsed(&self) -> bool {
+        self.is_queued()
+            && self.outcome.is_some_and(|it| matches!(it.ending, Ending::NeverSaved(_)))
+    }
+
+    /// It has lapsed, and its order still stands. No receipt for its hold's return has left.
+    pub(crate) fn wants_renewal(&self) -> bool {
+        self.has_lapsed()
+            && self.handling.called_off().is_none()
+            && self.sealing().is_some_and(|it| matches!(it.expiry, Expiry::After(_)))
+            && self.back_from.unwrap_or(0) == 0
+    }
+
+    /// It wants renewal, and an update has given its hold back.
+    pub(crate) fn is_withdrawn(&self) -> bool {
+        self.wants_renewal() && self.returned_after.is_some()
+    }
+
     /// This file will never send it, and has its money free. Its end is shown once the diary has it.
     pub fn is_cancelling(&self) -> bool {
         self.is_stranded && self.is_being_called_off()

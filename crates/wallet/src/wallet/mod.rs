@@ -160,6 +160,7 @@ impl Wallet {
         self.parts.claim_letters().release_letters();
         self.parts.offer_payment().remember_height();
         self.parts.end_payment().drop_lapsed_offers();
+        self.parts.renew_order().renew_lapsed_orders();
         self.parts.purse().fill_purses();
         self.parts.purse().ask_about_notes();
         self.parts.purse().ask_for_float();

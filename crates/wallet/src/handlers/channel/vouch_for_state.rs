@@ -10,6 +10,7 @@ use tallyfern_wire::{PaymentHash, StateNumber, Tag};
 use crate::borrows::VouchForStateHandler;
 use crate::records::debts::is_repaying;
 use crate::records::incoming::{Incoming, IncomingStage, is_owed_back};
+use crate::records::outgoing::Outgoing;
 use crate::records::receipts::Kind;
 use crate::records::trail;
 
@@ -24,7 +25,7 @@ impl VouchForStateHandler<'_> {
     /// Once the relay has the phone's signature, its backup no longer shows the returned holds.
     pub fn say_step(&mut self, mut step: Step) {
         // The step may be the one that would save these.
-        for hash in self.outgoing.select(|it| it.is_being_called_off() && it.outcome.is_none()) {
+        for hash in self.payments().to_call_off() {
             self.link.say(&ToRelay::CallOff(hash));
         }
         let signed = self.channels.home.as_ref().filter(|_| step.commitment.is_some());
@@ -32,7 +33,9 @@ impl VouchForStateHandler<'_> {
             signed.and_then(|it| Some((it, it.channel.changes_to(step.state)?)))
         {
             let tag = home.ticket.tag;
-            for hash in changes.returned.clone() {
+            // A relay could pass such a hold's return off as the end of its order.
+            let goes_on = |hash: &_| self.outgoing.get(hash).is_some_and(Outgoing::wants_renewal);
+            for hash in Vec::from_iter(changes.returned.iter().copied().filter(|it| !goes_on(it))) {
                 self.leave_receipt(Kind::ReturnedHold, tag, hash, step.state);
                 self.outgoing.prove_return(&hash, step.state);
             }
@@ -144,7 +147,9 @@ impl VouchForStateHandler<'_> {
     pub fn carry_receipts_over(&mut self, splice: Tag) {
         let Some(home) = &self.channels.home else { return };
         let (line, tag, state) = (home.line, home.ticket.tag, home.channel.state().number);
-        let returned = self.outgoing.select(|it| it.line == line && it.returned_after.is_some());
+        let returned = self
+            .outgoing
+            .select(|it| it.line == line && it.returned_after.is_some() && !it.wants_renewal());
         let mut all: Vec<_> = returned.into_iter().map(|it| (Kind::ReturnedHold, it)).collect();
         let claimed = self.incoming.iter().filter(|it| it.line == line && it.settled);
         all.extend(claimed.map(|it| (Kind::Claim(it.face.amount), it.face.hash)));

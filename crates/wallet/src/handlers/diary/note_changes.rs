@@ -24,6 +24,8 @@ struct News<'a> {
     writer: &'a Writer,
     payments: Vec<PaymentNews>,
     others: Vec<(Entry, Option<Print>, Haste)>,
+    /// The orders that are back in the outbox before any page has had them.
+    unsaid: Vec<u64>,
 }
 
 impl News<'_> {
@@ -39,10 +41,13 @@ impl News<'_> {
             return;
         }
         let (known, print) = (self.writer.print(Subject::Progress(number)), Print::of(&progress));
-        let is_unsent =
-            matches!(progress.step, Step::Sent { stage: OutgoingStage::Rejected(_), .. });
+        let is_withdrawn = matches!(progress.step, Step::Withdrawn);
+        let is_unsent = is_withdrawn
+            || matches!(progress.step, Step::Sent { stage: OutgoingStage::Rejected(_), .. });
         let haste = match known {
             Some(known) if known == print => return,
+            // Its next offer waits for the page.
+            _ if is_withdrawn => Haste::Now,
             // It has moved no money, but a restored wallet that lacked its id would pay its repeat.
             None if is_unsent => Haste::Soon,
             None => Haste::Now,
@@ -55,6 +60,10 @@ impl News<'_> {
     }
 
     fn add_sent(&mut self, number: u64, sent: &Outgoing, is_open: bool) {
+        if is_open && sent.is_withdrawn() && self.writer.is_on_no_page(number) {
+            let is_told = self.writer.print(Subject::Progress(number)).is_some();
+            return self.unsaid.extend(is_told.then_some(number));
+        }
         let progress = Progress::of_sent(sent, is_open);
         self.add_payment(number, progress, sent.purchase.slip.sold(), || Begun::of_sent(sent));
         let is_untold = || progress.is_open && self.writer.print(Subject::Ticket(number)).is_none();
@@ -69,7 +78,9 @@ impl News<'_> {
         let NoteChangesHandler { outgoing, incoming, .. } = self.wallet;
         // An order is told with the first complete state that holds it, in that envelope's flight.
         let is_due = |sent: &Outgoing| {
-            sent.stage != OutgoingStage::Queued || (sent.payee.is_none() && !sent.is_note())
+            sent.stage != OutgoingStage::Queued
+                || (sent.payee.is_none() && !sent.is_note())
+                || sent.is_withdrawn()
         };
         for (number, sent, is_open) in outgoing.changes(is_all) {
             let state = self.wallet.channels.line(sent.line).map(|home| home.channel.state());
@@ -260,7 +271,8 @@ impl NoteChangesHandler<'_> {
         {
             return;
         }
-        let mut news = News { wallet: self, writer, payments: Vec::new(), others: Vec::new() };
+        let (payments, others, unsaid) = Default::default();
+        let mut news = News { wallet: self, writer, payments, others, unsaid };
         news.add_head();
         news.add_coins();
         news.add_plain_coins();
@@ -270,7 +282,8 @@ impl NoteChangesHandler<'_> {
         if is_first || self.accepted.is_changed() {
             news.add_tickets();
         }
-        let News { payments, others, .. } = news;
+        let News { payments, others, unsaid, .. } = news;
+        unsaid.into_iter().for_each(|number| self.diary.forget_line(number));
         if payments.is_empty() && others.is_empty() {
             return;
         }

@@ -12,10 +12,12 @@ use tallyfern_wire::{GroupId, TowerId, codec, frame};
 use crate::borrows::WritePagesHandler;
 use crate::io::{Event, LinkId, Output};
 use crate::parts::diary::courier::{Errand, Result};
+use crate::parts::diary::entry::Progress;
 use crate::parts::diary::writer::Haste;
 use crate::parts::towers::route::Route;
 use crate::records::coins::Wish;
 use crate::records::incoming::{IncomingStage, is_owed_back};
+use crate::records::outgoing::Outgoing;
 use crate::timing::{MAX_ROUND_TRIP_MS, SESSION_PATIENCE_MS};
 
 /// A page holds up what follows it, so on a slow link it takes about a second.
@@ -114,6 +116,7 @@ impl WritePagesHandler<'_> {
         if session.is_none() && !route.is_direct() {
             due_ms = due_ms.max(courier.wait_for_session(now_ms) + patience_ms);
         }
+        self.seal_withdrawals();
         self.seal_short_page();
         let (is_free, short) = (!self.backups().is_link_needed(), self.diary.writer.short_page());
         if !(is_free || short.is_some()) || !self.effects.is_due(self.context, due_ms) {
@@ -128,6 +131,22 @@ impl WritePagesHandler<'_> {
         }
         if is_free {
             self.send_pages(route, session);
+        }
+    }
+
+    /// On a slow link other pages wait until the payments have moved, and these orders wait for theirs.
+    fn seal_withdrawals(&mut self) {
+        let writer = &self.diary.writer;
+        if writer.short_page().is_some() || self.link.slow_round_trip_ms().is_none() {
+            return;
+        }
+        let withdrawn = self.outgoing.select(Outgoing::is_withdrawn);
+        let lines = withdrawn.iter().filter_map(|hash| self.outgoing.numbered(hash));
+        let lines = lines.map(|(number, sent)| (number, Progress::of_sent(sent, true)));
+        let lines = Vec::from_iter(lines.filter(|&(it, step)| !writer.has_withdrawn(it, step)));
+        if !lines.is_empty() {
+            let keys = self.diary_calls.keys(&self.settings.seed);
+            self.diary.seal_withdrawals(keys, self.effects.draw_bytes(), &lines);
         }
     }
 

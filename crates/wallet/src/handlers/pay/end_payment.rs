@@ -39,6 +39,12 @@ impl EndPaymentHandler<'_> {
             }
             _ => {}
         }
+        // No cut has caused it, so its life is too short for the link, and it would lapse again.
+        let session = self.link.talk();
+        if !was_saved && session.is_welcomed() && session.offers.is_of_this_session(&hash) {
+            let is_it = |it: &Outgoing| it.face.hash == hash && it.handling.called_off().is_none();
+            self.outgoing.handle(is_it, |it| it.call_off(Rejection::Lapsed));
+        }
         let is_locked = self.channels.is_locked(&hash);
         let Some(stage) = self.outgoing.hear(outcome) else { return };
         if is_locked {
@@ -48,7 +54,7 @@ impl EndPaymentHandler<'_> {
             (OutgoingStage::Refunded { .. }, _) => self.hand_out_token(hash),
             (OutgoingStage::Delivered { .. }, _) => {}
             (_, Ending::Delivered(preimage)) => self.hear_delivery(&preimage, outcome.decided),
-            // A close saves a hold with no word to its payer, and the refund waits for the chain.
+            // Its payer may have closed before it heard `Saved`, and the refund waits for the chain.
             _ if was_saved && !is_open => {
                 self.offer_payment().mark_saved(&hash);
                 self.show_refunded(&hash);
@@ -78,12 +84,16 @@ impl EndPaymentHandler<'_> {
             return;
         }
         let has_lapsed = |sent: &Outgoing| {
-            sent.outcome.is_some_and(|it| matches!(it.ending, Ending::NeverSaved(_)))
+            sent.has_lapsed()
                 && self.channels.usable_home().is_some_and(|home| home.line == sent.line)
                 && self.channels.is_unsigned(sent)
         };
         for hash in self.outgoing.select(has_lapsed) {
             self.link.talk().offers.forget(&hash);
+            if self.outgoing.get(&hash).is_some_and(|it| self.payments().may_renew(it)) {
+                self.outgoing.make_safe(&hash);
+                continue;
+            }
             self.outgoing.end_unsaved(&hash, Rejection::Lapsed, self.effects);
             self.acknowledge_end().acknowledge(&ToRelay::OutcomeStored(hash));
         }
@@ -189,14 +199,14 @@ impl EndPaymentHandler<'_> {
     }
 
     /// Does nothing until both the money is safe and the relay has told the outcome (R3, R5).
-    fn show_refunded(&mut self, hash: &PaymentHash) {
-        let Some(sent) = self.outgoing.get(hash).filter(|sent| sent.safe) else { return };
+    pub(super) fn show_refunded(&mut self, hash: &PaymentHash) {
+        let is_over = |sent: &&Outgoing| sent.safe && !self.payments().may_renew(sent);
+        let Some(sent) = self.outgoing.get(hash).filter(is_over) else { return };
         if sent.delivery().is_some() {
             return self.show_heard_delivery(hash);
         }
         let Some(outcome @ Outcome { ending, .. }) = sent.outcome else { return };
-        let is_unsaved =
-            sent.stage == OutgoingStage::Queued && matches!(ending, Ending::NeverSaved(_));
+        let is_unsaved = sent.has_lapsed();
         let is_in_doubt = matches!(ending, Ending::RefundedInDoubt(_));
         let restored = self.channels.line(sent.line).filter(|home| home.is_restored());
         let unproved_at = restored.filter(|_| sent.back_from.is_none()).map(|it| it.ticket.relay);

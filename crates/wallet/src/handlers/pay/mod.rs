@@ -7,5 +7,6 @@ mod end_payment;
 mod get_ticket;
 pub(super) mod offer_payment;
 mod purse;
+mod renew_order;
 mod take_order;
 mod visit_old_relays;

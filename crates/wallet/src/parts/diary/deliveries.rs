@@ -32,9 +32,9 @@ impl DeliveredRun {
     /// For one of its payments. A full entry has the preimage too, and so stands.
     pub fn advance(self, progress: Progress) -> Progress {
         match progress.step {
-            Step::Sent { stage: OutgoingStage::Delivered { .. }, .. } | Step::Claimed { .. } => {
-                progress
-            }
+            Step::Sent { stage: OutgoingStage::Delivered { .. }, .. }
+            | Step::Claimed { .. }
+            | Step::Withdrawn => progress,
             Step::Sent { safe, back_from, .. } => {
                 let stage = OutgoingStage::Delivered { decided: self.decided };
                 let step =

@@ -261,6 +261,8 @@ pub(crate) enum Step {
         known_to_relay: bool,
         paid_from: Option<StateNumber>,
     },
+    /// Its hold is back, and its order in the outbox, which has no lines in a diary.
+    Withdrawn,
 }
 
 impl Progress {
@@ -273,6 +275,9 @@ impl Progress {
 
 impl Step {
     pub fn of_sent(sent: &Outgoing) -> Self {
+        if sent.is_withdrawn() {
+            return Self::Withdrawn;
+        }
         let Outgoing { stage, outcome, returned_after, safe, back_from, .. } = *sent;
         // A page has an end before its user is shown it.
         let called_off = sent.handling.called_off().filter(|_| sent.is_cancelling());
@@ -303,6 +308,7 @@ impl Step {
             self,
             Self::Sent { stage: OutgoingStage::Queued | OutgoingStage::Saved, .. }
                 | Self::Claimed { stage: IncomingStage::Pending, .. }
+                | Self::Withdrawn
         )
     }
 }

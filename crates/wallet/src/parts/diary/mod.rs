@@ -154,6 +154,11 @@ impl StoredDiary {
         }
     }
 
+    /// For one that is withdrawn. Its number is told again as a new payment's.
+    pub fn forget_line(&mut self, number: u64) {
+        self.edit().writer.forget_line(number);
+    }
+
     /// A lost phone that turns up can still close. Only then does it write the keys of its own commitment.
     pub fn read_diary_for_close(&mut self, context: &Context, effects: &mut Effects) {
         self.read_for_close();
@@ -328,6 +333,10 @@ impl StoredDiary {
 
     pub fn seal_short_page(&mut self, keys: &DiaryKeys, nonce: Nonce, heard: &[(u64, Height)]) {
         self.edit().writer.seal_short_page(keys, nonce, heard);
+    }
+
+    pub fn seal_withdrawals(&mut self, keys: &DiaryKeys, nonce: Nonce, lines: &[(u64, Progress)]) {
+        self.edit().writer.seal_withdrawals(keys, nonce, lines);
     }
 
     /// Gives the deliveries that it has, if it is a short page.

@@ -101,6 +101,12 @@ pub(crate) struct Writer {
     /// All that towers lack is retold. After a restart that is not known.
     #[serde(skip)]
     has_only_past: bool,
+    /// The lines that have begun since the last cut. After a restart that is not known.
+    #[serde(skip)]
+    unsealed: BTreeSet<u64>,
+    /// The lines that the short page withdraws, unless more has been told of them since.
+    #[serde(skip)]
+    withdrawing: BTreeSet<u64>,
 }
 
 impl Writer {
@@ -122,6 +128,7 @@ impl Writer {
         self.unstored.clear();
         self.unstored_payments.clear();
         (self.has_trail, self.short_page) = (false, None);
+        self.withdrawing.clear();
         self.begin_chapter(None);
         self.finished.iter_mut().for_each(|(end, _)| *end = None);
         let lines = Vec::from_iter(self.finished.iter().flat_map(|(_, line)| line.clone()));
@@ -255,6 +262,9 @@ impl Writer {
             Some(print) => self.told.insert(subject, print),
             None => self.told.remove(&subject),
         };
+        if let Subject::Progress(number) = subject {
+            self.withdrawing.remove(&number);
+        }
         if let Entry::Payment(..) = entry {
             self.room.on_terms(codec::encode(&entry).len());
         }
@@ -279,7 +289,29 @@ impl Writer {
 
     /// Gives the time at which it began, which is `now_s` if that is not known yet.
     pub fn begin(&mut self, number: u64, now_s: u64) -> u64 {
+        if !self.began.contains_key(&number) {
+            self.unsealed.insert(number);
+        }
         *self.began.entry(number).or_insert(now_s)
+    }
+
+    /// For an open payment. One that towers have as withdrawn counts too.
+    pub fn is_on_no_page(&self, number: u64) -> bool {
+        !self.began.contains_key(&number) || self.unsealed.contains(&number)
+    }
+
+    /// Whether a restore would find no line for an order whose last step is `withdrawal`.
+    pub fn has_withdrawn(&self, number: u64, withdrawal: Progress) -> bool {
+        self.is_on_no_page(number) || self.has_stored_line(number, withdrawal)
+    }
+
+    /// For a line that is on no page, or that towers have as withdrawn. Its number can then be told
+    /// again as a new payment's.
+    pub fn forget_line(&mut self, number: u64) {
+        for subject in [Subject::Payment, Subject::Progress, Subject::Ticket] {
+            self.unwritten.remove(&subject(number));
+        }
+        self.end(number);
     }
 
     /// The payment or transfer has had its last entry.
@@ -287,6 +319,8 @@ impl Writer {
         self.told.remove(&Subject::Progress(number));
         self.told.remove(&Subject::Ticket(number));
         self.began.remove(&number);
+        self.unsealed.remove(&number);
+        self.withdrawing.remove(&number);
         if self.began.is_empty() {
             self.room.on_all_ended();
         }
@@ -327,12 +361,24 @@ impl Writer {
     /// `heard` are as for [`DeliveredRun::all_of`]. Their full entries stay unwritten.
     pub fn seal_short_page(&mut self, keys: &DiaryKeys, nonce: Nonce, heard: &[(u64, Height)]) {
         let runs = Vec::from_iter(DeliveredRun::all_of(heard).take(SHORT_PAGE_RUNS));
-        let ahead = (!self.unstored.is_empty()).then_some(Entry::Ahead);
-        let entries = Vec::from_iter(runs.iter().copied().map(Entry::Delivered).chain(ahead));
-        let page = keys.seal([self.next, self.keep_from], &entries, nonce);
-        self.short_page = Some((page.id, runs));
+        let entries = Vec::from_iter(runs.iter().copied().map(Entry::Delivered));
+        self.short_page = Some((self.seal_ahead(keys, nonce, entries), runs));
+    }
+
+    /// As the short page, for orders that may not be offered again before towers have this.
+    pub fn seal_withdrawals(&mut self, keys: &DiaryKeys, nonce: Nonce, lines: &[(u64, Progress)]) {
+        let lines = &lines[..lines.len().min(SHORT_PAGE_RUNS)];
+        let entries = lines.iter().map(|&(number, step)| Entry::Progress(number, step)).collect();
+        self.withdrawing = lines.iter().map(|it| it.0).collect();
+        self.short_page = Some((self.seal_ahead(keys, nonce, entries), Vec::new()));
+    }
+
+    fn seal_ahead(&mut self, keys: &DiaryKeys, nonce: Nonce, mut entries: Vec<Entry>) -> PageId {
+        entries.extend((!self.unstored.is_empty()).then_some(Entry::Ahead));
+        let (id, page) = (self.next, keys.seal([self.next, self.keep_from], &entries, nonce));
         self.unstored.push_back((page, Vec::new()));
         self.next.number += 1;
+        id
     }
 
     pub fn short_page(&self) -> Option<&DiaryPage> {
@@ -342,7 +388,11 @@ impl Writer {
 
     /// Gives the short page's deliveries, if that is the one which is `stored`.
     pub fn end_short_page(&mut self, stored: PageId) -> Vec<DeliveredRun> {
-        self.short_page.take_if(|it| it.0 == stored).map(|it| it.1).unwrap_or_default()
+        let Some((_, runs)) = self.short_page.take_if(|it| it.0 == stored) else {
+            return Vec::new();
+        };
+        std::mem::take(&mut self.withdrawing).into_iter().for_each(|it| self.forget_line(it));
+        runs
     }
 
     /// The page after the last cut, unless an entry still needs one.
@@ -442,6 +492,7 @@ impl Writer {
         let withdrawing =
             Vec::from_iter(self.unwritten.values().filter(withdraws).filter_map(channel));
         let first_payment = self.first_unwritten_payment();
+        self.unsealed.clear();
         while !self.unwritten.is_empty() {
             let (entries, bytes) = self.take_entries(most_bytes);
             let channels = Vec::from_iter(entries.iter().filter_map(channel));

@@ -12,13 +12,13 @@ use std::collections::BTreeSet;
 use std::ops::Deref;
 
 use tallyfern_channel::State;
-use tallyfern_wire::crypto::DhPublic;
+use tallyfern_wire::crypto::{DhKey, DhPublic, Secret};
 use tallyfern_wire::deadlines::Margins;
 use tallyfern_wire::forwarding::{Bucket, MAX_LOOKUPS};
 use tallyfern_wire::invoice::Payee;
 use tallyfern_wire::limits::MAX_HOLDS;
-use tallyfern_wire::payment::Face;
 use tallyfern_wire::payment::ticket::PaymentTicket;
+use tallyfern_wire::payment::{Face, PaymentSecret};
 use tallyfern_wire::phone::{Ending, Outcome, Rejection};
 use tallyfern_wire::{Amount, Height, PaymentHash, Preimage, RelayId, StateNumber};
 
@@ -171,6 +171,19 @@ impl OutgoingPayments {
             Outgoing { payee: Some(payee), origin: Origin::Order(sealing), ..terms.queued() };
         self.0.add(face.hash, number, sent);
         Event::Queued { id, amount: face.amount, fee }
+    }
+
+    /// For one that [wants renewal](Outgoing::wants_renewal), and whose money is safe.
+    pub fn renew(&mut self, hash: &PaymentHash, ephemeral: Secret) {
+        let (number, sent) = self.0.remove(hash).expect("the caller has seen it open");
+        let (payee, lapsed) = sent.payee.zip(sent.sealing()).expect("it is an order");
+        let secret = PaymentSecret::for_payer(&DhKey::new(ephemeral), &payee);
+        let secret = secret.expect("the payee's key was checked with the order");
+        let Outgoing { id, face, fee, memo, purchase, line, handling, .. } = sent;
+        let face = Face { hash: secret.preimage().hash(), expiry: 0, ..face };
+        let origin = Origin::Order(Sealing { ephemeral, secret, ..lapsed });
+        let queued = Terms { id, face, fee, memo, purchase, line }.queued();
+        self.0.add(face.hash, number, Outgoing { payee: Some(payee), origin, handling, ..queued });
     }
 
     /// Changes what is to be done with the payments that pass `test`.

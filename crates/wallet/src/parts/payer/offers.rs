@@ -36,6 +36,8 @@ pub(crate) struct Offers {
     gives_way_until_ms: u64,
     pace: Pace,
     has_added_hold: bool,
+    /// The offers of this session that the relay has not turned down, until it tells of their ends.
+    made: BTreeSet<PaymentHash>,
 }
 
 impl Offers {
@@ -48,6 +50,7 @@ impl Offers {
     }
 
     pub fn note_ended(&mut self, hash: PaymentHash) {
+        self.made.remove(&hash);
         self.ended.insert(hash);
     }
 
@@ -87,12 +90,14 @@ impl Offers {
     }
 
     pub fn make(&mut self, hash: PaymentHash) {
+        self.made.insert(hash);
         self.standing.insert(hash);
         self.fresh += 1;
     }
 
     /// Those of a long hello show how wide the link is. A short one is no longer for them than its padding.
     pub fn adopt(&mut self, hashes: Vec<PaymentHash>) {
+        self.made.extend(&hashes);
         if hashes.len() > QUICK_OFFERS {
             self.pace.on_dial(hashes.len());
         }
@@ -101,6 +106,7 @@ impl Offers {
 
     /// Tells whether it stood.
     pub fn forget(&mut self, hash: &PaymentHash) -> bool {
+        self.made.remove(hash);
         self.standing.remove(hash)
     }
 
@@ -135,8 +141,14 @@ impl Offers {
 
     /// They are made again.
     pub fn forget_all(&mut self) {
+        self.made.retain(|hash| !self.standing.contains(hash));
         self.standing.clear();
         self.pace.on_dial(0);
+    }
+
+    /// Whether no cut has come between its offer and now.
+    pub fn is_of_this_session(&self, hash: &PaymentHash) -> bool {
+        self.made.contains(hash)
     }
 
     pub fn note_told(&mut self, hash: PaymentHash) {

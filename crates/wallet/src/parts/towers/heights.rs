@@ -1,8 +1,9 @@
 //! The height that towers last gave, and how long it serves.
 
 use tallyfern_wire::Height;
-use tallyfern_wire::deadlines::{MAX_EXPIRY_BLOCKS, Margins};
+use tallyfern_wire::deadlines::Margins;
 
+use crate::records::life::{head_start, leeway};
 use crate::timing::{HEIGHT_LIFETIME_MS, IDLE_QUESTION_MS, NEWS_MS, UNHEARD_MS};
 
 /// The lowest and highest of a quorum's answers. Each use takes the one that is safe for it.
@@ -28,11 +29,11 @@ impl Reckoning {
     /// chain stood still, the time to collect would be 1% longer at most. `tip` is the last that the
     /// chain gave.
     pub fn start_of(self, life: Height, margins: Margins, tip: Option<Height>) -> Option<Height> {
-        let trusted =
-            (margins.blocks_to_collect(life) / 100).min(MAX_EXPIRY_BLOCKS.saturating_sub(life));
-        let untrusted = self.counted.saturating_sub(trusted);
+        let ahead = head_start(life, margins);
+        let untrusted = self.counted.saturating_sub(leeway(life, margins) - ahead);
         let Heights { low, high } = self.heights;
-        (untrusted == 0 || self.is_news).then(|| tip.unwrap_or(0).clamp(low - untrusted, high))
+        let now = tip.unwrap_or(0).clamp(low - untrusted, high);
+        (untrusted == 0 || self.is_news).then_some(now.saturating_add(ahead))
     }
 
     /// Whether the towers differ by over 1% of the time to collect. One may have just lost the chain,

@@ -14,6 +14,7 @@ use crate::parts::payer::lookups::Lookups;
 use crate::parts::payer::offers::QUICK_OFFERS;
 use crate::records::calendar::DRIFT_MS;
 use crate::records::clocks::Elapsed;
+use crate::records::life::head_start;
 use crate::records::outgoing::Expiry;
 use crate::timing::HEIGHT_KEPT_MS;
 
@@ -141,12 +142,15 @@ impl OfferPaymentHandler<'_> {
         let Expiry::After(life) = sent.sealing()?.expiry else { return Some((0, None)) };
         // The relay may have proposed an earlier offer, so its terms stand until a greeting.
         let height = if sent.face.expiry > 0 {
-            sent.face.expiry.checked_sub(life)?
+            let now = self.payments().height_by_clock();
+            let is_late = now.is_some_and(|it| self.payments().is_too_late_at(it, sent));
+            sent.face.expiry.checked_sub(life).filter(|_| !is_late)?
         } else {
             let last = self.last_height.as_ref()?;
             let blocks = last.blocks_since(self.context.now_ms(), self.directory.block_ms)?;
-            (blocks <= self.directory.margins.blocks_to_collect(life) / LIFE_TO_GUESS)
-                .then(|| last.height.saturating_add(blocks))?
+            let added = blocks.saturating_add(head_start(life, self.directory.margins));
+            (added <= self.directory.margins.blocks_to_collect(life) / LIFE_TO_GUESS)
+                .then(|| last.height.saturating_add(added))?
         };
         Some((height, Some(height)))
     }
