@@ -1,8 +1,6 @@
 # A payer's short wake ate the payee's time to collect
 
-**The bug is still open.** The fix below is [a patch](10407-renewed-orders.patch). On real processes it ends both cases. Its own tests pass, and so did 400 fresh seeds, the simulator's flows and cheats, and 81 tests of commands, all before its last two changes.
-But `seeds_with_slow_links_and_no_splice_pay_within_30_seconds_of_saving` fails with it: in seed 1000000000008, four payments are unsaved after 30 s awake. That is not traced.
-They are probably renewed orders, which used to be rejected, and seven round trips of 3 s behind other work take that long. Offering the new hold beside the old one's return would save most of them, but a restore must then be able to tell the two apart.
+At first this fix was held back, as four payments of the slow seed 1000000000008 were unsaved after 30 s awake. [11805](11805-a-renewed-order-waited-for-its-page.md) has the cause, and what was added.
 
 **Found by** an independent test of cut wakes, on real processes.
 
@@ -10,7 +8,7 @@ They are probably renewed orders, which used to be rejected, and seven round tri
 
 **Cause.** The expiry is fixed at the offer, and a proposal binds the relay until it is signed. The phone signed it whatever its age.
 
-**The patch.** The wallet judges the wait.
+**The fix.** The wallet judges the wait.
 
 1. It offers with half of the 1% that it may add. The other half is left for its guess of the height, so the sum still keeps within 1%. For a day that is seven minutes.
 2. If less than the whole time is left when a later session is about to sign, it sends `CallOff` first. The relay's record decides, as for a cancel. A payment of under 100 minutes gets 30 s for its saving all the same, or a slow link would never pay.

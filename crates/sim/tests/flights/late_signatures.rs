@@ -116,15 +116,41 @@ fn a_payer_whose_wakes_keep_being_cut_pays_once() {
 fn a_restore_at_any_moment_shows_one_line_at_most_and_rejects_nothing_that_is_paid() {
     let mut payments = 0;
     cut_again(150, |mut world, case| {
-        world.restore_from_seed(PAYER);
-        world.finish();
-        match (paid(&world), shown!(world, PAYER, Rejected), &lines(&world)[..]) {
-            (0, _, [] | [OutgoingStage::Rejected(_) | OutgoingStage::Elsewhere]) => {}
-            (1, 0, [OutgoingStage::Delivered { .. }]) => payments += 1,
-            wrong => panic!("{wrong:?}: {case:?}"),
-        }
+        payments += restore_and_count(&mut world, case);
     });
     assert!(payments >= ALL_LOST.len());
+}
+
+/// Gives how often the order is paid.
+fn restore_and_count(world: &mut World, case: impl std::fmt::Debug) -> usize {
+    world.restore_from_seed(PAYER);
+    world.finish();
+    match (paid(world), shown!(world, PAYER, Rejected), &lines(world)[..]) {
+        (0, _, [] | [OutgoingStage::Rejected(_) | OutgoingStage::Elsewhere]) => 0,
+        (1, 0, [OutgoingStage::Delivered { .. }]) => 1,
+        wrong => panic!("{wrong:?}: {case:?}"),
+    }
+}
+
+/// A slow link carries no page while payments wait, and this payer always has another.
+#[test]
+fn on_a_slow_link_the_order_does_not_wait_behind_other_payments() {
+    const SLOW_MS: u64 = 2000;
+    for lost in ALL_LOST {
+        let mut world = pay_in_a_short_wake(lost, LIFE / 20);
+        world.env.shape.phone_rtt_ms = SLOW_MS;
+        world.wake(PAYER);
+        let is_saved =
+            |world: &World| world.events(PAYER).any(|it| matches!(it, Event::Saved { id: 0, .. }));
+        let is_in_time = (0..30).any(|_| {
+            world.pay(PAYER, PAYEE, 1000, Expiry::After(LIFE)).unwrap();
+            world.run_until(1000, is_saved)
+        });
+        assert!(is_in_time, "{lost:?}");
+        world.vanish(PAYER);
+        world.env.shape.phone_rtt_ms = RTT_MS;
+        assert_eq!(restore_and_count(&mut world, lost), 1);
+    }
 }
 
 #[test]
