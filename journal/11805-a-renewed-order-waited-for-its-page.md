@@ -17,7 +17,7 @@ Seeds with a payment that is unsaved after 30 s, of 120 slow ones from 2,000,000
 | Before 10407, which saved such payments with too little time or rejected them | 0 |
 | 10407 alone | 4 |
 | With the first part | 1 |
-| With both | BOTH |
+| With both | 0 |
 
 **Not built.** One update could return the old hold and add the new, which would save two or three round trips. But the wallet would then have two records for one id, and a restore would have to tell them apart.
 

@@ -125,7 +125,8 @@ fn a_restore_at_any_moment_shows_one_line_at_most_and_rejects_nothing_that_is_pa
 fn restore_and_count(world: &mut World, case: impl std::fmt::Debug) -> usize {
     world.restore_from_seed(PAYER);
     world.finish();
-    match (paid(world), shown!(world, PAYER, Rejected), &lines(world)[..]) {
+    let rejected = world.events(PAYER).filter(|it| matches!(it, Event::Rejected { id: 0, .. }));
+    match (paid(world), rejected.count(), &lines(world)[..]) {
         (0, _, [] | [OutgoingStage::Rejected(_) | OutgoingStage::Elsewhere]) => 0,
         (1, 0, [OutgoingStage::Delivered { .. }]) => 1,
         wrong => panic!("{wrong:?}: {case:?}"),
