@@ -50,11 +50,15 @@ impl<'a> PaymentsQuery<'a> {
             expected.claim_end = Some(home.has_revealed().then_some(ClaimEnd::Settled)?);
         }
         let is_put_off = |hash| self.link.session().is_some_and(|it| it.offers.is_put_off(hash));
+        // A relay resolves only what the guess has, and their orders wait for the returns.
+        let called_off = BTreeSet::from_iter(self.to_call_off());
         for sent in self.outgoing.iter() {
+            let is_late = called_off.contains(&sent.face.hash) && !sent.is_being_called_off();
             match (state.lock(&sent.face.hash), sent.outcome.map(|told| told.ending)) {
                 (Some(_), _) if is_put_off(&sent.face.hash) => {}
                 (Some(_), Some(Ending::Delivered(preimage))) => expected.settled.push(preimage),
                 (Some(_), Some(_)) => expected.returned.push(sent.face.hash),
+                (Some(_), None) if is_late => expected.returned.push(sent.face.hash),
                 (None, _) if offered.contains(&sent.face.hash) => expected.added.push(sent.hold()),
                 _ => {}
             }
