@@ -1,4 +1,4 @@
-# Three more seeds: a payment to oneself, late signatures, and a false alarm
+# More seeds: a payment to oneself, late signatures, a false alarm, and one hash twice
 
 **Found by** the simulator, in a run of fresh seeds.
 
@@ -25,3 +25,12 @@ Test: `a_relay_that_was_out_until_the_refund_gives_no_signature_that_opens_the_l
 
 A tower that had been cut off got two uploads in one batch, after a breach: the claim record of a state, and then that state's penalty record. It answered the first with `Taken`, and the second replaced the record before the answer left.
 The penalty takes the lock with all the rest, so nobody was at risk. The check now accepts the penalty record of that very state on that tower's disk, and nothing else.
+
+## `--cheat relay` 7114043: one hash was received twice
+
+A relay had paid the phone with a letter of its own. It then published a lock of 1 for a second letter with that hash, which the phone had not opened. A restore took that from the backup as a claim, as a history tells lines apart by amount too.
+The phone got both sums, so nobody lost money, but two lines had one reference.
+
+A restored wallet now leaves out a claim that has no receipt, if its history has received another letter with that hash. The simulator's store now answers that question as a phone's file does.
+
+Test: `a_backup_brings_no_second_letter_with_the_hash_of_a_received_payment`.

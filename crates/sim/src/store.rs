@@ -43,7 +43,12 @@ impl PhoneStore {
     /// A wallet's file keeps no note that has ended unspent. Payments have no dates here.
     pub(crate) fn lines_of(&self, told: &Payment) -> Vec<(u64, Payment)> {
         let kept = self.payments.values().filter(|it| it.is_open() || !it.is_unspent_note());
-        kept.filter(|it| it.key() == told.key()).map(|it| (0, it.clone())).collect()
+        // As a phone's file does, it gives the claims of all letters with the hash.
+        let hash = |it: &Payment| it.incoming().map(|got| got.face.hash);
+        let is_like = |it: &&Payment| {
+            it.key() == told.key() || hash(it).is_some_and(|it| Some(it) == hash(told))
+        };
+        kept.filter(is_like).map(|it| (0, it.clone())).collect()
     }
 
     pub(crate) fn keep_books(&mut self, wallet: &mut Wallet, turn: &mut Turn, now_ms: u64) {

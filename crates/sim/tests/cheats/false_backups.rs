@@ -127,6 +127,30 @@ fn a_letter_is_not_restored_as_worth_the_whole_lock_that_it_shared() {
     restore_with_rewritten_letter(2, 2 * AMOUNT);
 }
 
+#[test]
+fn a_backup_brings_no_second_letter_with_the_hash_of_a_received_payment() {
+    let mut world = world();
+    hold(&mut world, FAR);
+    let told = overhear::<ToPhone>(&mut world, (RELAY, Party::Phone(PAYEE)));
+    visit(&mut world, PAYEE);
+    assert!(shows(&world, PAYEE, is_received));
+    let letter = told.take().into_iter().find_map(|it| match it {
+        ToPhone::Letter(letter) => Some(letter),
+        _ => None,
+    });
+    let again = rewritten(&letter.unwrap(), &payment_secret(&world, PAYER, 0), 1);
+    let (hashes, timeout) = (vec![again.face.hash], MARGINS.claim_timeout(again.face.expiry));
+    let lock =
+        ClaimLock { hashes, amount: 1, timeout, window: MARGINS.window(), is_waivable: false };
+    let mut channel = world.hosted_channel(PAYEE);
+    channel.propose(Changes { claims: vec![lock], ..Changes::default() }, None).unwrap();
+    let mirror = channel.mirror();
+    restore(&mut world, PAYEE, move |it| {
+        (it.mirror, it.claimed, it.receipts) = (mirror.clone(), vec![again.clone()], Vec::new())
+    });
+    assert!(!shows(&world, PAYEE, |it| matches!(it, Event::Pending { amount: 1, .. })));
+}
+
 /// A lock names only the sum of its payments. Their payer is the relay's accomplice.
 #[test]
 fn letters_that_shared_a_lock_are_not_restored_with_each_others_money() {

@@ -59,6 +59,11 @@ impl TakeDiaryHandler<'_> {
         let listed = [self.outgoing.take_restored(), self.incoming.take_restored()].concat();
         let mut history = History { stored, unstored: BTreeMap::new(), told: BTreeSet::new() };
         for told in listed {
+            if self.is_repeat(&told, &mut history) {
+                self.discard(&told);
+                self.effects.retain_events(|event| !event.is_about(&told));
+                continue;
+            }
             let ((mut lines, dates), hash) = (history.lines_of(&told), told.hash());
             lines.extend(told.outgoing().and(self.outgoing.stranded(&hash)));
             lines.retain(|it| it.may_become(&told) && !self.is_claimed_again(it, &told));
@@ -84,6 +89,18 @@ impl TakeDiaryHandler<'_> {
             }
             self.replace(Some(known), joined);
         }
+    }
+
+    /// R5: whether a backup has locked another letter with the hash of a payment that was received.
+    /// With no receipt, no phone is known to have claimed it, and none would.
+    fn is_repeat(&self, told: &Payment, history: &mut History) -> bool {
+        let is_other = |(_, it): &(u64, Payment)| {
+            it.received_hash() == Some(told.hash())
+                && it.key() != told.key()
+                && !self.is_claimed_again(it, told)
+        };
+        told.incoming().is_some_and(|got| !got.is_vouched())
+            && (history.stored)(told).iter().any(is_other)
     }
 
     /// Whether `told` may be a second claim, with money of its own, of one that the history has ended.
