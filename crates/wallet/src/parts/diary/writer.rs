@@ -361,24 +361,31 @@ impl Writer {
     /// `heard` are as for [`DeliveredRun::all_of`]. Their full entries stay unwritten.
     pub fn seal_short_page(&mut self, keys: &DiaryKeys, nonce: Nonce, heard: &[(u64, Height)]) {
         let runs = Vec::from_iter(DeliveredRun::all_of(heard).take(SHORT_PAGE_RUNS));
-        let entries = Vec::from_iter(runs.iter().copied().map(Entry::Delivered));
-        self.short_page = Some((self.seal_ahead(keys, nonce, entries), runs));
+        let page = self.seal_ahead(keys, nonce, runs.iter().copied().map(Entry::Delivered));
+        self.short_page = Some((page.id, runs));
     }
 
     /// As the short page, for orders that may not be offered again before towers have this.
     pub fn seal_withdrawals(&mut self, keys: &DiaryKeys, nonce: Nonce, lines: &[(u64, Progress)]) {
         let lines = &lines[..lines.len().min(SHORT_PAGE_RUNS)];
-        let entries = lines.iter().map(|&(number, step)| Entry::Progress(number, step)).collect();
+        let entries = lines.iter().map(|&(number, step)| Entry::Progress(number, step));
         self.withdrawing = lines.iter().map(|it| it.0).collect();
-        self.short_page = Some((self.seal_ahead(keys, nonce, entries), Vec::new()));
+        self.short_page = Some((self.seal_ahead(keys, nonce, entries).id, Vec::new()));
     }
 
-    fn seal_ahead(&mut self, keys: &DiaryKeys, nonce: Nonce, mut entries: Vec<Entry>) -> PageId {
-        entries.extend((!self.unstored.is_empty()).then_some(Entry::Ahead));
-        let (id, page) = (self.next, keys.seal([self.next, self.keep_from], &entries, nonce));
-        self.unstored.push_back((page, Vec::new()));
+    /// Makes a page that may overtake those before it.
+    pub fn seal_ahead(
+        &mut self,
+        keys: &DiaryKeys,
+        nonce: Nonce,
+        entries: impl IntoIterator<Item = Entry>,
+    ) -> DiaryPage {
+        let ahead = (!self.unstored.is_empty()).then_some(Entry::Ahead);
+        let entries = Vec::from_iter(entries.into_iter().chain(ahead));
+        let page = keys.seal([self.next, self.keep_from], &entries, nonce);
+        self.unstored.push_back((page.clone(), Vec::new()));
         self.next.number += 1;
-        id
+        page
     }
 
     pub fn short_page(&self) -> Option<&DiaryPage> {
