@@ -1,4 +1,4 @@
-//! A diary's pages, as a restored wallet gets them from its towers.
+//! A diary's pages and dockets, as a restored wallet gets them from its towers.
 
 use tallyfern_wire::codec;
 use tallyfern_wire::diary::{DiaryKey, DiaryPage, Excerpt};
@@ -14,8 +14,10 @@ const MAX_PACKETS: usize = 2000;
 /// Damaged on their way, or inside their seals and signatures.
 pub fn pages(dice: &mut Dice) -> Option<()> {
     let (phone, is_inside) = (dice.below(PHONES - 1), !dice.one_in(4));
-    let root = Who::Phone(phone).seed().derive("diary", &[]);
-    let (key, sealing) = (DiaryKey::new(root.derive("key", &[])), root.derive("pages", &[]));
+    let diaries = ["diary", "dockets"].map(|kind| {
+        let root = Who::Phone(phone).seed().derive(kind, &[]);
+        (DiaryKey::new(root.derive("key", &[])), root.derive("pages", &[]))
+    });
     let (mut world, mut has_read) = (World::start(opening(), Who::all().collect()), false);
     world.restore_from_words(phone);
     for _ in 0..8 {
@@ -31,11 +33,13 @@ pub fn pages(dice: &mut Dice) -> Option<()> {
                 let at = dice.below(excerpt.pages.len());
                 let page = &mut excerpt.pages[at];
                 let (nonce, sealed) = page.sealed.split_first_chunk().unwrap();
-                let plain = sealing.open(*nonce, &[], sealed).expect("these are the diary's keys");
+                let (key, sealing, plain) = (diaries.iter())
+                    .find_map(|(key, it)| Some((key, it, it.open(*nonce, &[], sealed)?)))
+                    .expect("these are the diaries' keys");
                 let mut damaged = spoiled(codec_part(&plain), dice);
                 damaged.resize(plain.len(), 0);
                 let sealed = [nonce, &sealing.seal(*nonce, &[], damaged)[..]].concat();
-                *page = DiaryPage::new(&key, page.id, page.keep_from, sealed);
+                *page = DiaryPage::new(key, page.id, page.keep_from, sealed);
                 *frame =
                     if is_inside { codec::encode(&excerpt) } else { spoiled(&frame[..], dice) };
                 has_read = true;
