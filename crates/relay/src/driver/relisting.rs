@@ -11,7 +11,7 @@ use tallyfern_admin::{DirectoryFeed, RELOAD_SPACING};
 use tallyfern_net::{self as net, Ferry, Switchboard};
 use tallyfern_replica::{self as replica, Batch, StateView};
 use tallyfern_wire::RelayId;
-use tallyfern_wire::directory::Directory;
+use tallyfern_wire::directory::{Directory, RelayStatus};
 use tallyfern_wire::rotation::Server;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -68,9 +68,13 @@ fn is_alike_for(own: RelayId, loaded: &Directory, later: &Directory) -> bool {
         it.rotations.second_keys.retain(|it| matches!(it.server, Server::Relay(_)));
         it.treasury.honoured.retain(|it| it.relay == own);
         it.treasury.withdrawals.retain(|it| it.relay == own);
-        // Its own phones hear of a new fee as they dial again.
+        // Its own phones hear of a new fee, or that it drains, as they dial again. Nothing here treats
+        // a peer that drains unlike one that serves.
         for (relay, old) in it.relays.iter_mut().zip(&loaded.relays).filter(|it| it.1.id != own) {
             relay.fee = old.fee;
+            if relay.status == RelayStatus::Draining {
+                relay.status = RelayStatus::Serving;
+            }
         }
         // Phones need a tower's new key at once, while the link to it can keep the old one.
         for (tower, old) in it.towers.iter_mut().zip(&loaded.towers) {
@@ -215,7 +219,6 @@ impl Driver {
 #[cfg(test)]
 mod tests {
     use tallyfern_wire::crypto::DhPublic;
-    use tallyfern_wire::directory::RelayStatus;
     use tallyfern_wire::pass::Tier;
     use tallyfern_wire::rotation::SecondKey;
 
@@ -253,7 +256,9 @@ mod tests {
             "its link's key is dropped"
         );
         assert!(!is_alike(|it| it.relays[OTHER].link_key = DhPublic([9; 32])));
-        assert!(!is_alike(|it| it.relays[OTHER].status = RelayStatus::Draining));
+        assert!(is_alike(|it| it.relays[OTHER].status = RelayStatus::Draining));
+        assert!(!is_alike(|it| it.relays[usize::from(OWN.0)].status = RelayStatus::Draining));
+        assert!(!is_alike(|it| it.relays[OTHER].status = RelayStatus::Retired));
         assert!(!is_alike(require_passes));
         assert!(!is_alike(|it| it.relays.push(it.relays[0].clone())));
     }

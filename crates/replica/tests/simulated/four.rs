@@ -208,3 +208,16 @@ fn the_slowest_of_three_followers_is_spared_unless_it_is_the_first_in_turn() {
         assert!(syncs < 300 * 3 + 200 || is_first_in_turn, "{syncs} fsyncs");
     }
 }
+
+/// Those two meet every quorum, so no other replica can be leading.
+#[test]
+#[should_panic(expected = "a read waits for the slow one")]
+fn with_one_of_four_gone_a_leader_and_one_follower_confirm_the_lead() {
+    let (mut cluster, [_, _, slow, gone]) = serving(0);
+    cluster.isolate(gone);
+    cluster.conditions.load = 0.0;
+    cluster.run_for(2000);
+    cluster.distance_ms[slow] = 200;
+    cluster.propose_on_leader(true);
+    assert!(commits_within(&mut cluster, 100), "a read waits for the slow one");
+}
