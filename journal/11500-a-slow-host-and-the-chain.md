@@ -36,6 +36,15 @@ The rig now prints the waits of phones whose relays have no replica on a slow ho
 | The same, with `--chain-apart` | 0 | 3.9; 4.5 | 11.8 | At once |
 | With both changes | 0 | 3.8; 3.7 | 20.9 | At once |
 
+| Further runs | missed | elsewhere, s | the other payees' longest, s | audit |
+| --- | --- | --- | --- | --- |
+| Seed 8, with the chain's follower on the slow host | 0 | 3.0; 2.6 | 16.1 | Clean |
+| Seed 9, two hosts for 12 s | 0 | 4.3; 3.3 | 15.3 | Clean |
+| Seed 11, where the hand-over took 2.5 s | 0 | 10.5; 8.3 | 29.8 | **One payer of a slow relay was told late** |
+| Seed 11 with fewer packets between servers | 0 | 6.3; 3.7 | 21.6 | Clean |
+
+So the slow host's own phones have little margin, and up to 14 of their payers waited 30 to 35 s for *saved*. Of its two leaders one leaves after about 20 s, and its idle phones' dials then brake the heir's host for 10 s. Moving sooner was not tried, as it would also move leaders for a stall of 12 s.
+
 The chain's Raft sends 100 packets a second in a pair, where it sent 450 to 650.
 
 **Costs.** While the third is away, each of the pair opens four TCP connections a second. If the partner is dead too, the chain answers for 30 s and mines nothing, where it fell silent. Payments go on meanwhile, as they do when blocks are paused.
