@@ -6,11 +6,15 @@ use super::{MAX_DATAGRAM_BYTES, Outlook};
 
 /// An acknowledgement waits this long for an answer to ride with.
 pub const ACK_DELAY: Duration = Duration::from_millis(60);
+/// That of a [lone](super::Kind::Lone) packet outwaits a relay's commit and its visit to towers.
+pub const LONE_ACK_DELAY: Duration = Duration::from_millis(400);
 /// On a fast link a copy follows this long after a small flight, before anyone can know of a loss.
 pub const COPY_AFTER: Duration = Duration::from_millis(100);
 /// Where an answer takes longer than `COPY_AFTER` anyway, the first copy goes this soon. A second keeps
 /// its distance, as losses come in bursts.
 const EARLY_COPY_AFTER: Duration = Duration::from_millis(30);
+/// Less than a server's beat.
+const RIDE_AFTER: Duration = Duration::from_millis(10);
 /// From here on a link is slow: it is likely narrow too, so a copy goes only while it would be idle.
 const SLOW: Duration = Duration::from_millis(900);
 /// The phone may have moved from a better network since it last measured.
@@ -24,7 +28,9 @@ pub const SLOW_BYTE: Duration = Duration::from_millis(1);
 const SHARERS: u32 = 4;
 /// Above the longest round trip, in milliseconds.
 const SHARED_BIT: u16 = 1 << 15;
-/// The longest round trip fits in these. The two bits between are ignored.
+/// The dialler knows [lone](super::Kind::Lone) packets.
+pub const LONE_BIT: u16 = 1 << 13;
+/// The longest round trip fits in these. The bit between is ignored.
 const MS_BITS: u16 = (1 << 13) - 1;
 /// Headers, and the answer that an acknowledgement rides with.
 const ANSWER_BYTES: usize = 600;
@@ -67,7 +73,7 @@ impl RoundTrip {
 
     /// As a hello tells it. The listener's own samples would show a shared link only once it is jammed.
     pub fn to_hello(self) -> u16 {
-        self.smoothed.as_millis() as u16 | if self.is_shared { SHARED_BIT } else { 0 }
+        self.smoothed.as_millis() as u16 | LONE_BIT | if self.is_shared { SHARED_BIT } else { 0 }
     }
 
     pub fn from_hello(field: u16) -> Self {
@@ -120,8 +126,12 @@ impl RoundTrip {
 
     /// How long to wait for the answer to `bytes` that have been sent again `round` times.
     pub fn patience(&self, round: u32, bytes: usize) -> Duration {
+        self.patience_with(ACK_DELAY, round, bytes)
+    }
+
+    pub fn patience_with(&self, ack_delay: Duration, round: u32, bytes: usize) -> Duration {
         let least = if self.is_unhurried { UNHURRIED } else { 2 * COPY_AFTER };
-        let mut first = (self.at_most() + ACK_DELAY).max(least);
+        let mut first = (self.at_most() + ack_delay).max(least);
         if self.is_slow() {
             let sharers = if self.is_shared { SHARERS } else { 1 };
             first += SLOW_BYTE * (bytes + ANSWER_BYTES) as u32 * sharers;
@@ -187,12 +197,23 @@ impl Tries {
         self.copies_left > 0
     }
 
+    pub fn add_copies(&mut self, copies: u8) {
+        self.copies_left += copies;
+    }
+
     pub fn drop_copies(&mut self) {
         self.copies_left = 0;
     }
 
     pub fn note_copy(&mut self, now: Duration) {
         (self.latest, self.copies_left) = (now, self.copies_left - 1);
+    }
+
+    /// It goes in another's packet. Right behind its last sending, that would share its fate.
+    pub fn note_ride(&mut self, now: Duration) {
+        if now >= self.latest + RIDE_AFTER {
+            self.note_copy(now);
+        }
     }
 
     pub fn note_retry(&mut self, now: Duration, copies: u8) {

@@ -11,6 +11,7 @@ use tallyfern_wire::{Amount, ConnectionId, Height, PhoneId, RelayId, Tag};
 use crate::borrows::RoomQuery;
 use crate::parts::channels::ChannelRecord;
 use crate::parts::liquidity::{MIN_TAKE_BACK, MIN_TOP_UP, is_worn};
+use crate::parts::mail::Mail;
 use crate::plan::{Size, stake};
 use crate::timing::{FRESH_TOP_UP_BLOCKS, IDLE_ROOM_BLOCKS};
 use crate::upgrade::is_outdated;
@@ -155,7 +156,7 @@ impl RoomQuery<'_> {
             let wanted = wanted.max(self.budget().room_until_next_splice(session.phone(), waiting));
             // The extra must not put the top-up out of reach.
             let wanted = wanted.min((room + self.utxos.most_for_top_up()).max(smallest));
-            let wanted = wanted.min(self.settings.max_room);
+            let wanted = wanted.min(self.most_room(session.phone(), smallest));
             return ((smallest..=wanted).contains(&wanted.min(most))
                 && wanted > room
                 && self.utxos.can_spare(wanted - room))
@@ -175,6 +176,14 @@ impl RoomQuery<'_> {
             .then_some(kept)
     }
 
+    /// A payment over `max_room` is saved only if its payee has the room. If another payment or a
+    /// close has taken that since, and it is now `blocked`, she gets it back.
+    pub fn most_room(&self, phone: PhoneId, blocked: Amount) -> Amount {
+        let is_it = |it: &Mail| it.is_covered() && it.letter.face.amount == blocked;
+        let is_owed = blocked > self.settings.max_room && self.mail.of(phone).any(is_it);
+        if is_owed { blocked } else { self.settings.max_room }
+    }
+
     /// The room for the letters that wait, and the most that they may have. Those with no coins set
     /// aside count only as far as they leave all that is promised, and the cap that they need.
     pub fn room_for_letters(&self, phone: PhoneId, room: Amount) -> (Amount, Amount) {
@@ -188,11 +197,12 @@ impl RoomQuery<'_> {
         let rest =
             Vec::from_iter(rest.filter(|&(_, amount)| Size::bare(amount).cap <= cover.means));
         let cap = stake(self.largest_with_no_trunk(&rest), 0);
-        let most = covered.max(room).saturating_add(cover.unpromised());
+        let with_coins = covered.saturating_sub(self.mail.places().of(phone).lost);
+        let most = with_coins.max(room).saturating_add(cover.unpromised());
         let with_cap = most.saturating_sub(cap).max(room);
         // Room for a part of a letter would be of no use.
         let add = |sum, &(_, amount): &_| if sum + amount <= with_cap { sum + amount } else { sum };
-        (rest.iter().fold(covered, add), most)
+        (rest.iter().fold(covered.min(most), add), most)
     }
 
     /// A cap that is in a trunk already needs no coins, if that trunk can bring all its peer's letters.

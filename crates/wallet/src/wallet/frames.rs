@@ -7,6 +7,7 @@ use tallyfern_wire::phone::{ToPhone, Verdict};
 
 use crate::io::{LinkId, Output};
 use crate::parts::link::connection::Connection;
+use crate::records::incoming::Incoming;
 use crate::wallet::Wallet;
 
 impl Wallet {
@@ -94,11 +95,9 @@ impl Wallet {
                 self.parts.visit_old_relays().complete_visit()
             }
             ToPhone::Pong | ToPhone::LongFrame(_) | ToPhone::Busy(_) | ToPhone::ComeBack(_) => {}
-            ToPhone::PageAttestation { request, tower, attestation } => {
-                self.parts.write_pages().on_page_attestation(request, tower, &attestation)
-            }
-            ToPhone::PageUncarried(request) => {
-                self.parts.diary_calls.on_page_uncarried(request, &self.parts.context)
+            ToPhone::PageAttestation { .. } | ToPhone::PageUncarried(_) => self.on_filing(message),
+            ToPhone::DocketAttestation { .. } | ToPhone::DocketUncarried(_) => {
+                self.on_filing(message)
             }
             ToPhone::Following(it) => self.parts.search.note_following(it),
             ToPhone::Halted => self.parts.leave_old_disks().on_relay_halted(),
@@ -172,6 +171,26 @@ impl Wallet {
         Ok(())
     }
 
+    /// What has become of a page or a docket that the relay was to carry.
+    fn on_filing(&mut self, message: ToPhone) {
+        match message {
+            ToPhone::PageAttestation { request, tower, attestation } => {
+                self.parts.write_pages().on_page_attestation(request, tower, &attestation)
+            }
+            ToPhone::PageUncarried(request) => {
+                self.parts.diary_calls.on_page_uncarried(request, &self.parts.context)
+            }
+            ToPhone::DocketAttestation { request, tower, attestation } => {
+                self.parts.write_pages().on_docket_attestation(request, tower, &attestation)
+            }
+            ToPhone::DocketUncarried(request) => {
+                let now_ms = self.parts.context.now_ms();
+                self.parts.diary_calls.filing.courier.on_dropped(request, now_ms)
+            }
+            _ => unreachable!("the caller has matched it"),
+        }
+    }
+
     pub(super) fn retry_verdicts(&mut self) {
         let put_off = self.parts.link.session_mut().map(|it| it.inquiries.take_put_off_verdicts());
         put_off.into_iter().flatten().for_each(|(hash, verdict)| self.on_verdict(hash, verdict));
@@ -184,6 +203,10 @@ impl Wallet {
 
     fn on_verdict(&mut self, hash: PaymentHash, verdict: Verdict) {
         let has_all_pages = self.parts.diary.has_all_pages();
-        self.parts.end_claim().on_verdict(hash, verdict, has_all_pages)
+        let had_lapsed = self.parts.incoming.get(&hash).is_none_or(Incoming::has_failed);
+        self.parts.end_claim().on_verdict(hash, verdict, has_all_pages);
+        if !had_lapsed && self.parts.incoming.get(&hash).is_some_and(Incoming::has_failed) {
+            self.parts.diary.note_debt(hash);
+        }
     }
 }

@@ -5,6 +5,7 @@ mod grants;
 mod index;
 mod names;
 mod owed;
+mod places;
 mod record;
 mod refunded;
 mod totals;
@@ -25,7 +26,9 @@ pub(crate) use self::grants::Grants;
 pub(crate) use self::index::summand;
 use self::index::{MailIndex, filed_face};
 pub(crate) use self::names::{LetterName, Mailbox};
-use self::owed::{Owed, Placed};
+use self::owed::Owed;
+use self::places::Places;
+pub(crate) use self::places::{Lodging, Opening};
 pub(crate) use self::record::{LetterRank, Mail, Upstream, last_chance};
 use self::refunded::RefundedLetters;
 use crate::effects::Due;
@@ -49,10 +52,10 @@ pub(crate) struct Mailboxes {
     totals: totals::Totals,
     grants: Grants,
     floats: Floats,
-    placed: Placed,
+    places: Places,
 }
 
-stored!(Mailboxes: table, index, namesakes, set_aside, refunded, grants, floats, placed);
+stored!(Mailboxes: table, index, namesakes, set_aside, refunded, grants, floats, places);
 
 impl Mailboxes {
     pub fn load(
@@ -77,7 +80,7 @@ impl Mailboxes {
                 totals: totals::Totals::default(),
                 grants: Grants::load(state)?,
                 floats: Floats::load(state)?,
-                placed: Placed::load(state)?,
+                places: Places::load(state)?,
             },
             survey,
         ))
@@ -299,7 +302,8 @@ impl Mailboxes {
         self.leftovers.add(mail.letter.face.hash, std::mem::take(&mut mail.uncleared));
         self.index.set(&mail, false);
         mail.preimage.is_none().then(|| self.totals.set(&mail, false));
-        mail.is_waiting().then(|| self.placed.on_letter_gone(&mail));
+        mail.is_waiting().then(|| self.places.on_letter_gone(&mail));
+        (!self.has_any_for(&mail.payee)).then(|| self.places.on_mailbox_empty(mail.payee));
         Some(mail)
     }
 
@@ -310,7 +314,7 @@ impl Mailboxes {
         self.index.owed_mut().set(mail, false);
         change(mail);
         self.index.owed_mut().set(mail, true);
-        (was_waiting && !mail.is_waiting()).then(|| self.placed.on_letter_gone(mail));
+        (was_waiting && !mail.is_waiting()).then(|| self.places.on_letter_gone(mail));
         mail
     }
 
@@ -340,7 +344,7 @@ impl Mailboxes {
                 "a revealed letter has let its hold go",
             )
         })?;
-        self.index.owed().check(owed)?;
+        self.index.owed().check(owed, letters.iter().map(|it| it.0).collect())?;
         self.grants.check()?;
         self.index.check(letters)
     }

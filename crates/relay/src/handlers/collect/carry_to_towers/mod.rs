@@ -1,6 +1,7 @@
 //! Carrying phones' questions and envelopes to their towers, and opening gated reveals.
 
 mod bulletins;
+mod dockets;
 mod pages;
 
 use tallyfern_channel::{Violation, require};
@@ -231,6 +232,7 @@ impl CarryToTowersHandler<'_> {
         let is_good = answer.attestation.finding == Finding::Good;
         if self.towers.bulletins_mut().on_answer(answer.request, is_good)
             || self.on_page_answer(answer.request, tower, answer.attestation)
+            || self.on_docket_answer(answer.request, tower, answer.attestation)
         {
             return;
         }
@@ -259,6 +261,9 @@ impl CarryToTowersHandler<'_> {
         let connection = ConnectionId(session);
         if let Some(session) = self.sessions.get_mut(&connection) {
             session.pass_on(&ToPhone::Attestation { request: number, tower, attestation });
+            if let Some((ref preimages, key)) = preimages {
+                session.dockets_mut().on_reveal((number, key), preimages);
+            }
             if has_quorum {
                 session.presence_mut().on_towers_answered();
             }
@@ -270,6 +275,6 @@ impl CarryToTowersHandler<'_> {
                 self.sessions.touch(connection);
             }
         }
-        preimages.inspect(|preimages| self.take_reveal().on_reveal(tag, preimages));
+        preimages.inspect(|(preimages, _)| self.take_reveal().on_reveal(tag, preimages));
     }
 }
