@@ -11,7 +11,7 @@ The credit between relays (entry 10201) counted on no payee's room. An independe
 | A take-back | The coins come back in the same block |
 | A close | The room is lost for up to a penalty window |
 
-So room is as good as coins for everybody but its payee, and for her too unless her channel closes. A review had rejected it for that case: she is restored in the last hour before the cutoff, at a relay that is still full. That case stays, and is in the limits. It cannot be closed: a restored phone cannot know that the published state is the latest, so the relay's side must wait.
+So room is as good as coins for everybody but its payee, and for her too unless her channel closes. A review had rejected it for that case: she is restored in the last hour before the cutoff, at a relay that is still full. That case stays, and is in the known issues. It cannot be closed: a restored phone cannot know that the published state is the latest, so the relay's side must wait.
 
 The choice is between that and rejecting each such payment. Room from a top-up had the same risk already, the promise of 30 s excuses a close, and 0.9.0 documents the feature. So room counts again, but only for a payment that would otherwise be rejected.
 

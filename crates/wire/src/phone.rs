@@ -240,6 +240,8 @@ pub enum ToRelay {
     Kept(Preimage),
     /// Wrapped. For a group of towers.
     Docket(Box<Docket>),
+    /// Wrapped, ahead of a `Together` whose goods only a lost phone may have given.
+    OfLostPhone,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

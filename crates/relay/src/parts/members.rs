@@ -261,6 +261,11 @@ impl Members {
         own.is_none_or(|own| own.number < latest.number).then_some(latest)
     }
 
+    /// The number of its latest restore, or 0.
+    pub fn restores_of(&self, phone: &PhoneId) -> u64 {
+        self.restores.get(phone).map_or(0, |it| it.generation.number)
+    }
+
     pub fn is_new_generation(&self, phone: &PhoneId, generation: Generation) -> bool {
         self.restores.get(phone).is_none_or(|it| it.generation.number < generation.number)
     }

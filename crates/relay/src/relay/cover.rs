@@ -10,7 +10,8 @@ use super::Relay;
 impl Relay {
     pub(super) fn on_float_asked(&mut self, connection: ConnectionId, wanted: Amount) {
         let phone = self.parts.sessions[&connection].phone();
-        let answer = self.parts.keep_cover().on_float_asked(phone, wanted);
+        let trader = (phone, self.parts.members.restores_of(&phone));
+        let answer = self.parts.keep_cover().on_float_asked(trader, wanted);
         self.parts.sessions[&connection].tell(&answer);
     }
 
@@ -21,10 +22,11 @@ impl Relay {
         name @ (_, goods): (Extent, Goods),
     ) -> Result<(), Violation> {
         let session = &mut self.parts.sessions[&connection];
-        let phone = session.phone();
+        let (phone, is_lost) = (session.phone(), session.replace_names_lost_sale(false));
         session.on_sale_named(notes.clone(), name, &self.parts.mail)?;
         if goods == Goods::Given {
-            self.parts.keep_cover().cover_sale(phone, &notes);
+            let trader = (phone, self.parts.members.restores_of(&phone));
+            self.parts.keep_cover().cover_sale(trader, &notes, is_lost);
         }
         Ok(())
     }

@@ -63,11 +63,6 @@ impl Loans {
         self.total.get(()).count
     }
 
-    /// Whether the phone has a channel here, or a close that has yet to pay out.
-    pub fn has_loan(&self, phone: &PhoneId) -> bool {
-        self.by_phone.get(phone).is_some()
-    }
-
     pub fn headroom(&self) -> Option<Headroom> {
         self.headroom
     }

@@ -20,6 +20,42 @@ pub(crate) struct Float {
     pub largest: Amount,
     /// She accepts no note that expires later.
     pub until: Height,
+    /// That of the phone which `left` is for.
+    generation: u64,
+    /// For what her lost phones may have accepted, and the last expiry of that.
+    of_lost_phones: (Amount, Height),
+}
+
+impl Float {
+    /// As it stands for a phone of this `generation`, at `height`.
+    pub fn seen_by(mut self, generation: u64, height: Height) -> Self {
+        if self.generation != generation {
+            self.of_lost_phones = (self.total(), self.until);
+            (self.left, self.generation) = (0, generation);
+        }
+        if self.of_lost_phones.1 < height {
+            self.of_lost_phones = (0, 0);
+        }
+        self
+    }
+
+    pub fn total(self) -> Amount {
+        self.left + self.of_lost_phones.0
+    }
+
+    /// With `left` for a trader that wants at most `wanted`.
+    pub fn granted(self, left: Amount, wanted: Amount, until: Height) -> Self {
+        let most = if self.of_lost_phones.0 > 0 { self.largest.max(wanted) } else { wanted };
+        let (left, until) = (left.min(wanted), until.max(self.until));
+        Self { left, largest: self.largest.max(left).min(most), until, ..self }
+    }
+
+    /// A phone that was handed over has accepted sales against the float of the last.
+    pub fn without_note(mut self, amount: Amount, is_lost_phones: bool) -> Option<Self> {
+        let own = if is_lost_phones { 0 } else { amount.min(self.left) };
+        self.of_lost_phones.0 = self.of_lost_phones.0.checked_sub(amount - own)?;
+        Some(Self { left: self.left - own, ..self })
+    }
 }
 
 pub(crate) struct Floats {
@@ -35,7 +71,7 @@ impl Floats {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
         let table = Table::<PhoneId, Float>::load(state, Prefix::Floats)?;
         Ok(Self {
-            sum: table.range(..).map(|it| it.left).sum(),
+            sum: table.range(..).map(|it| it.total()).sum(),
             by_size: table.iter().map(|(&phone, it)| (it.largest, phone)).collect(),
             by_end: table.iter().map(|(&phone, it)| (it.until, phone)).collect(),
             table,
@@ -62,12 +98,12 @@ impl Floats {
             return;
         }
         if let Some(old) = self.table.remove(&phone) {
-            self.sum -= old.left;
+            self.sum -= old.total();
             self.by_size.remove(&(old.largest, phone));
             self.by_end.remove(&(old.until, phone));
         }
         if float.largest > 0 {
-            self.sum += float.left;
+            self.sum += float.total();
             self.by_size.insert((float.largest, phone));
             self.by_end.insert((float.until, phone));
             self.table.insert(phone, float);

@@ -12,8 +12,7 @@ use crate::records::purse::LostNotes;
 /// The latest. Each is in an event too.
 const MAX_LOSSES: usize = 32;
 
-/// Until her relay has heard of her cap, she accepts so much against the room in her channel. The
-/// smallest trunk carries that.
+/// With no float she accepts so much against the room in her channel. The smallest trunk carries that.
 const MOST_IN_ROOM: Amount = 10_000;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -29,10 +28,8 @@ pub(crate) struct TillRecord {
 /// What a relay has set aside for the open notes that this wallet accepts.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Float {
-    /// It ends with this channel.
+    /// In another channel she asks again, as her relay may be another.
     pub line: Line,
-    /// The cap that the relay has heard of.
-    pub cap: Amount,
     /// As the relay last said.
     pub granted: Amount,
     /// For sales that are yet to be accepted.
@@ -67,9 +64,8 @@ impl Till {
     /// How much more she may accept in open notes that expire by `expiry`, beside those that are `awaited`.
     pub fn promised(&self, home: Option<&Home>, expiry: Height, awaited: Amount) -> Amount {
         let float = self.float_in(home).filter(|it| expiry <= it.until);
-        // Nothing takes her room until she is online again, and her relay then hears of the cap.
-        let is_cap_unheard = float.is_none_or(|it| it.cap < self.cap);
-        let home = home.filter(|it| it.is_usable() && is_cap_unheard);
+        // Nothing takes her room until she is online again, and she then submits the sale.
+        let home = home.filter(|it| it.is_usable());
         let room = home.map_or(0, |it| it.channel.room().min(MOST_IN_ROOM));
         float.map_or(0, |it| it.left).max(room.saturating_sub(awaited))
     }

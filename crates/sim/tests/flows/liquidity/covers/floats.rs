@@ -51,21 +51,80 @@ fn a_cap_that_her_relay_has_not_heard_of_allows_only_a_little_that_her_room_hold
     }
 }
 
+fn needed(world: &World) -> Amount {
+    world.leader_status(1).liquidity.needed
+}
+
 #[test]
-fn a_float_that_has_ended_with_her_channel_is_asked_for_again() {
+fn a_float_outlives_a_close_and_ends_when_she_leaves() {
     let mut world = rich_and_poor(10_000_000);
-    let needed = |it: &World| it.leader_status(1).liquidity.needed;
     world.open_till(TRADER, 100_000);
+    let kept = (run_blocks(&mut world, 2), needed(&world)).1;
     world.with_wallet(TRADER, |it| it.close()).unwrap();
     world.wake(TRADER);
-    assert!(world.run_until(PROMISE_MS, |it| it.wallet(TRADER).note_float() == 0));
+    assert!(world.run_until(PROMISE_MS, |it| float(it) == 0));
     world.sleep(TRADER);
     run_blocks(&mut world, 100);
-    assert_eq!(needed(&world), 0);
+    assert_eq!(needed(&world), kept);
     world.wake(TRADER);
-    assert!(world.run_until(4 * PROMISE_MS, |it| float(it) > 0));
+    assert!(world.run_until(4 * PROMISE_MS, |it| float(it) == 100_000));
+    world.leave(TRADER).unwrap();
+    run_blocks(&mut world, 60);
+    assert_eq!(needed(&world), 0);
+}
+
+fn restore(world: &mut World) {
+    world.restore_from_seed(TRADER);
+    world.wake(TRADER);
+    run_blocks(world, 60);
+    world.sleep(TRADER);
+}
+
+#[test]
+fn a_restored_traders_cap_comes_on_top_of_her_lost_phones_float() {
+    let mut world = rich_and_poor(10_000_000);
+    world.open_till(TRADER, 100_000);
+    let kept = (run_blocks(&mut world, 2), needed(&world)).1;
+    restore(&mut world);
+    world.open_till(TRADER, 10_000);
     run_blocks(&mut world, 2);
-    assert!(needed(&world) >= float(&world));
+    assert_eq!((float(&world), needed(&world)), (10_000, kept + 10_000));
+}
+
+#[test]
+fn notes_that_a_restored_trader_has_not_accepted_leave_her_float_alone() {
+    let mut world = rich_and_poor(10_000_000);
+    restore(&mut world);
+    world.open_till(TRADER, 100_000);
+    (0..3).for_each(|_| _ = (fill(&mut world, FIRM, WORKER), run_blocks(&mut world, 10)));
+    let kept = needed(&world);
+    world.keep_purse(6, 5_000_000, 100_000, None).unwrap();
+    visit(&mut world, 6);
+    world.pay_from_purse(6, TRADER, 5_000_000).unwrap();
+    visit(&mut world, 6);
+    world.wake(TRADER);
+    run_blocks(&mut world, 20);
+    world.sleep(TRADER);
+    assert!(needed(&world) >= kept, "{} is kept, and was {kept}", needed(&world));
+}
+
+/// Each wallet has the sum that one stranger could pass through them all.
+fn float_behind_a_stranger(cap: Amount) -> Amount {
+    let mut world = World::new(Shape { phone_balance: 2_000_000, ..shape(1, 14, 50_000_000) });
+    (2..14).for_each(|wallet| world.open_till(wallet, Amount::MAX));
+    world.open_till(TRADER, cap);
+    float(&world)
+}
+
+#[test]
+fn a_strangers_large_floats_leave_a_small_till_its_own() {
+    assert_eq!(float_behind_a_stranger(10_000), 10_000);
+}
+
+#[test]
+#[should_panic(expected = "a stranger has the floats")]
+fn a_strangers_large_floats_leave_a_large_till_its_own() {
+    assert_eq!(float_behind_a_stranger(100_000), 100_000, "a stranger has the floats");
 }
 
 #[test]

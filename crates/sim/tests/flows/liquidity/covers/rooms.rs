@@ -113,3 +113,14 @@ fn a_payment_over_the_most_room_is_delivered_though_another_takes_its_room_first
         collect(&mut world, SHOP, MAX_ROOM + 50_001);
     }
 }
+
+#[test]
+#[should_panic(expected = "is not paid")]
+fn a_payee_that_is_restored_just_before_the_cutoff_is_paid_though_her_room_is_locked() {
+    let (mut world, _) = full_relay();
+    world.pay(7, SHOP, PRICE, Expiry::After(world.margins().cutoff_blocks() + 70)).unwrap();
+    visit(&mut world, 7);
+    assert_eq!(crate::shown!(world, 7, Saved), 1);
+    world.restore_from_seed(SHOP);
+    collect_within(&mut world, SHOP, PRICE, 4 * PROMISE_MS);
+}

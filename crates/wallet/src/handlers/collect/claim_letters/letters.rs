@@ -52,16 +52,16 @@ impl ClaimLettersHandler<'_> {
         let life = MAX_EXPIRY_BLOCKS + self.directory.margins.cutoff_blocks();
         let restored_at =
             (self.recovery.generation > 0).then(|| self.recovery.generations_height());
-        // A pass has room for only so many sales, and those that are sure go first.
-        let restored_at =
-            restored_at.filter(|_| self.funds.allowance.is_none() || self.accepted.is_empty());
+        // A pass and a channel have room for only so many sales, and those that are sure go first.
+        let restored_at = restored_at.filter(|_| self.accepted.is_empty());
         let forgotten_until = restored_at.map_or(0, |it| it.saturating_add(life));
         let session = self.link.talk();
-        session
-            .inbox
-            .name_sales(accepted, forgotten_until, locked)
-            .iter()
-            .for_each(|it| session.say(it));
+        for message in session.inbox.name_sales(accepted, forgotten_until, locked) {
+            match message {
+                ToRelay::OfLostPhone => session.say_wrapped(&message),
+                _ => session.say(&message),
+            }
+        }
     }
 
     /// Only while towers answer, as a claim that they cannot guard would tie up the relays.

@@ -23,7 +23,7 @@ impl PurseHandler<'_> {
         let awaited = self.notes().float_need().awaited;
         let left = granted.saturating_sub(awaited);
         let line = self.channels.home.as_ref().map(|it| it.line).filter(|_| cap.max(granted) > 0);
-        self.till.set_float(line.map(|line| Float { line, cap, granted, left, until }));
+        self.till.set_float(line.map(|line| Float { line, granted, left, until }));
         self.link.talk().float = FloatAsk::Answered(FloatNeed { cap, awaited, left });
     }
 }

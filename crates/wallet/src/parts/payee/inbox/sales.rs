@@ -57,6 +57,7 @@ impl Inbox {
             return Vec::new();
         }
         let locked = BTreeSet::from_iter(locked.iter().flat_map(|it| &it.hashes));
+        let own = BTreeSet::from_iter(accepted.iter().flat_map(|(notes, _)| notes.clone()));
         let mut sales = self.sales(accepted, forgotten_until);
         // They would hide other letters, or pass for unread.
         if self.has_more || sales.iter().any(|(_, (extent, _))| *extent == Extent::Unknown) {
@@ -76,8 +77,11 @@ impl Inbox {
         for (notes, (extent, goods)) in sales {
             self.named.extend(notes.iter().map(|&it| (it, (extent, goods))));
             // Anybody can call any number of payments one sale.
-            let lists = notes.chunks(MAX_PURSE_NOTES);
-            messages.extend(lists.map(|it| ToRelay::Together(it.into(), extent, goods)));
+            for list in notes.chunks(MAX_PURSE_NOTES) {
+                let is_forgotten = goods == Goods::Given && !own.contains(&list[0]);
+                messages.extend(is_forgotten.then_some(ToRelay::OfLostPhone));
+                messages.push(ToRelay::Together(list.into(), extent, goods));
+            }
         }
         messages
     }
