@@ -46,7 +46,7 @@ impl KeepCoverHandler<'_> {
         let Some(balance) = record.map(|it| it.state().balances.guest) else { return 0 };
         let total = self.mail.floats().total().sum;
         let (spare, others) = (self.cover().spare() + total, total - own);
-        let left_of = |part| (spare / part).saturating_sub(others);
+        let left_of = |part: Amount| (spare / part).saturating_sub(others);
         let wish = left_of(OPEN_PART).max(balance.min(left_of(BALANCE_PART)));
         wish.min(spare / EXTRA_PART).max(MIN_TOP_UP).min(self.most()).min(left_of(FLOATS_PART))
     }

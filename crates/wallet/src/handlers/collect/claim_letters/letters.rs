@@ -6,6 +6,7 @@ use tallyfern_channel::Violation;
 use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::payment::Letter;
+use tallyfern_wire::phone::ToRelay;
 
 use crate::borrows::ClaimLettersHandler;
 use crate::records::home::{Claims, Home};
