@@ -73,10 +73,7 @@ impl KeepCoverHandler<'_> {
     /// A phone parts as a friend only once it has collected its sales. After any other close it may have some.
     pub(super) fn end_float_if_gone(&mut self, phone: PhoneId) {
         let has_left = self.channels.current(&phone).is_none()
-            && self
-                .channels
-                .paying_out(phone, self.recent)
-                .any(|it| self.channels.agreed_payout(&it).is_some());
+            && self.channels.closing(phone).any(|it| self.channels.agreed_payout(&it).is_some());
         if has_left && !self.mail.has_any_for(&phone) {
             self.mail.floats_mut().set(phone, Float::default());
         }
