@@ -30,3 +30,8 @@ With the brake's least guess of 100 starts a second, towers that take 10 had a b
 `Env::limit_packets` gives a host a queue, in which each frame is a packet. `tight_hosts.rs` plays 25 wakes a second through a leader's host that has half its speed for 12 s.
 With the brake nobody dials a tower, and without it 3 payees do. At a quarter of the speed 21 do either way. So the simulator runs the line and the brake, but does not show the rig's collapse: it has no loss, no copies and no TCP, and a storm of the rig's size would take too long.
 What `driver/vitals.rs` concludes from the chain's times does not run there.
+
+## Towers that are short of CPU, on real processes
+
+Two relays and four towers served 100 wakes a second, and for 30 s each tower was stopped whenever it had used its share. Each figure is one run.
+With two thirds of the CPU that they had taken, 436afd25 and this both kept pace, with a p99 of 2.8 and 2.7 s. With 35%, on a machine that was overloaded too, both paid next to nobody until the shortage ended, and were slow for 25 s more. That is not mended.

@@ -46,8 +46,9 @@ impl Persistence {
         let growth = GROWTH.saturating_pow(failures - 1);
         match self {
             Self::Wired => ASK_AGAIN_PAUSE.max(age.saturating_sub(ELECTION)),
-            Self::Eager { .. } => EAGER_PAUSE * growth,
-            Self::Sparing { .. } => SPARING_PAUSE * growth,
+            // A failover is over by then, and a relay that still refuses is more likely swamped.
+            Self::Eager { .. } if age < SLOWEST_CONNECT => EAGER_PAUSE * growth,
+            Self::Eager { .. } | Self::Sparing { .. } => SPARING_PAUSE * growth,
         }
     }
 
@@ -74,6 +75,8 @@ impl Persistence {
             Self::Sparing { overdue, patient_place } => {
                 overdue.max(if place == patient_place { SLOWEST_CONNECT } else { ONE_TRY })
             }
+            // Otherwise all that were begun in a jam would connect as it ends, and prolong it.
+            Self::Eager { overdue } if place > 0 => overdue.max(SLOWEST_CONNECT),
             _ => Duration::MAX,
         }
     }

@@ -53,8 +53,8 @@ impl News {
         summoned.extend(tokens.into_iter().filter_map(|token| phones.remove(&token)));
     }
 
-    /// `is_news` says no to a token that has found this server. If the network `is_jammed`, the busy
-    /// are told as slowly as the idle, as their dials would cost a new leader its followers.
+    /// `is_news` says no to a token that has found this server. If the network `is_jammed`, only the
+    /// first of the busy are told, and slowly. The rest are dialling already, and news would add to that.
     pub fn announce<F: Fn(&Id) -> bool>(
         &self,
         socket: DatagramSocket,
@@ -62,6 +62,7 @@ impl News {
         (is_jammed, is_news): (bool, F),
     ) -> impl Future<Output = ()> + use<F> {
         self.untold().phones.extend(tokens.iter().map(|&it| (token_in(it.0), it)));
+        let busy = if is_jammed { busy.min(CROWD) } else { busy };
         let is_crowd = tokens.len() - busy >= CROWD;
         let (called, least_steps) = if is_crowd { (busy, CROWD_STEPS) } else { (tokens.len(), 0) };
         let news = self.clone();

@@ -153,6 +153,28 @@ async fn a_congested_follower_with_many_phones_calls_their_dials_by_tcp_off_unle
 }
 
 #[tokio::test]
+async fn a_leader_that_is_elected_in_a_jam_tells_only_the_first_of_a_busy_crowd() {
+    let [_leader, follower] = group(Limits::phones(), GROUP_KEY, "").await;
+    let (crowd, mut buffer) = (UdpSocket::bind(free_address()).await.unwrap(), [0; 100]);
+    for some in Vec::from_iter((0..600_u64).map(u64::to_le_bytes)).chunks(50) {
+        // A server's token stays busy however slow the test is. The receipt shows that all were read.
+        let notices = some.iter().map(|&it| Notice::Server.datagram(it));
+        for notice in notices.chain([Notice::Enlist.datagram([0xff; 8])]) {
+            crowd.send_to(&notice, &follower.node.address).await.unwrap();
+        }
+        eventually(crowd.recv(&mut buffer)).await.unwrap();
+    }
+    follower.ferry.set_jammed(true);
+    follower.node.board.set_accepting(true);
+    let bytes = eventually(crowd.recv(&mut buffer)).await.unwrap();
+    let mut told = std::collections::BTreeSet::from([buffer[..bytes].to_vec()]);
+    while let Ok(bytes) = timeout(Duration::from_secs(1), crowd.recv(&mut buffer)).await {
+        told.insert(buffer[..bytes.unwrap()].to_vec());
+    }
+    assert!(told.len() <= 256, "{}", told.len());
+}
+
+#[tokio::test]
 async fn a_few_are_carried_to_a_busy_leader() {
     const CALLERS: u64 = 100;
     let (limits, began) = (Limits::phones(), std::time::Instant::now());
