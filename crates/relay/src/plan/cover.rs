@@ -8,7 +8,7 @@ use tallyfern_wire::Amount;
 use tallyfern_wire::credit::Credit;
 
 use super::inflow::{Inflow, cap};
-use super::size::{Size, TOP_UP_FEE, TRUNK_RESERVE};
+use super::size::{Size, TOP_UP_FEE, TRUNK_RESERVE, opening_cost};
 
 /// This part of the coins is never promised. It is for fees that rise, and for payments that no
 /// relay could reject: open notes, and those that follow a payee.
@@ -23,12 +23,20 @@ const LEFT_PART: Amount = 8;
 const FEES: Amount = 3 * TOP_UP_FEE;
 /// A little more than a usual top-up costs.
 const USUAL_TOP_UP_FEE: Amount = TOP_UP_FEE / 2;
-/// All peers together have this part of what is spare as credit, without asking.
-const CREDIT_PART: Amount = 2;
+/// This part of what is spare is no peer's credit. Credit is recalled once a fifth of that has gone,
+/// so the relay's own payments do not wait for it.
+const OWN_PART: Amount = 4;
+/// No peer has over this part of what is spare, as its credit is stuck while it is down.
+const PEERS_PART: Amount = 2;
+/// A poor relay keeps up to half, for a few new phones and trunks.
+const LEAST_OWN: Amount = 500_000;
 /// The largest payment is this part of a peer's share, so its cap takes a third.
 const LARGEST_PART: Amount = 6;
-/// This part of a share is for the fees of top-ups.
+/// At most this part of a share is for the fees of top-ups.
 const FEES_PART: Amount = 8;
+/// Any wallet that has left can have itself paid a unit, so at most this part of the coins is kept
+/// for the channels of such payees.
+const OPENINGS_PART: Amount = 4;
 /// A peer's count of payments, if the fee of a top-up is kept for every phone anyway.
 const ANY_COUNT: u64 = 1 << 20;
 
@@ -46,10 +54,14 @@ pub(crate) struct Cover {
     pub firm: Tally,
     /// And of [`Inflow::whole`].
     pub whole: Tally,
-    /// The room that top-ups have given for those payments already.
+    /// The payees' room that counts for those payments.
     pub placed: Amount,
-    /// For letters that came with no draw when too little was free. Nobody was promised it, and
-    /// nobody else is.
+    /// So many letters are not their payees' first, and need no top-up of their own.
+    pub later_letters: u64,
+    /// Kept for the channels of payees that have none.
+    pub for_openings: Amount,
+    /// For letters that came with no draw when too little was free, and for payees that lack a
+    /// channel or have lost their room. Nobody was promised it, and nobody else is.
     pub wanted: Amount,
     /// With a channel. One top-up serves all that wait for one of them.
     pub phones: u64,
@@ -101,10 +113,25 @@ impl Outflow {
 impl Cover {
     /// For the payments that this relay has saved itself, and these of its peers.
     fn with_peers(&self, inflows: Tally) -> Amount {
-        let top_ups = self.own.count.saturating_add(inflows.count).min(self.phones);
-        let room = with_fee(self.own.amount).saturating_add(inflows.amount);
-        room.saturating_sub(self.placed)
-            .saturating_add(self.for_trunks + top_ups * USUAL_TOP_UP_FEE)
+        let payments = self.own.count.saturating_add(inflows.count);
+        let top_ups = payments.saturating_sub(self.later_letters).min(self.phones);
+        let for_peers = inflows.amount.saturating_sub(self.placed.saturating_sub(self.own.amount));
+        with_fee(self.own_room())
+            .saturating_add(for_peers)
+            .saturating_add(self.for_trunks + self.for_openings + top_ups * USUAL_TOP_UP_FEE)
+    }
+
+    /// What `count` more openings would take, as far as the relay keeps coins for those.
+    pub fn for_more_openings(&self, count: u64) -> Amount {
+        let left = (self.coins / OPENINGS_PART).saturating_sub(self.for_openings);
+        count.min(left / opening_cost()) * opening_cost()
+    }
+
+    /// With coins kept for one more payee's channel, if they are free. That comes before all that is wanted.
+    pub fn with_opening(self) -> Option<Self> {
+        let cost = Some(self.for_more_openings(1)).filter(|&it| it > 0)?;
+        let (for_openings, wanted) = (self.for_openings + cost, self.wanted.saturating_sub(cost));
+        Some(Self { for_openings, wanted, ..self }).filter(|it| it.set_aside() <= it.usable())
     }
 
     fn usable(&self) -> Amount {
@@ -174,15 +201,16 @@ impl Cover {
 
     /// The idle credit of a peer that has `inflow`. All peers can have theirs at once.
     pub fn share(&self, inflow: Inflow, most: Amount) -> Credit {
-        let (all, peers) = (self.spare() / CREDIT_PART, self.peers.max(1));
+        let (spare, peers) = (self.spare(), self.peers.max(1));
+        let own = (spare / OWN_PART).max(LEAST_OWN.min(spare / 2));
+        let all = (spare - own).min((spare / PEERS_PART).saturating_mul(peers));
         let (share, saved) = (all / peers, inflow.letters.with(inflow.drawn));
-        let count = match all / FEES_PART / USUAL_TOP_UP_FEE {
-            top_ups if top_ups >= self.phones => ANY_COUNT,
-            top_ups => top_ups / peers,
-        };
+        let top_ups = (all / FEES_PART / USUAL_TOP_UP_FEE).min(self.phones);
+        let count = if top_ups == self.phones { ANY_COUNT } else { top_ups / peers };
+        let for_fees = top_ups * USUAL_TOP_UP_FEE / peers;
         let largest = (share / LARGEST_PART).min(most);
         let for_cap = cap(saved.with(Credit::payment(largest))).saturating_sub(cap(saved));
-        match (share - share / FEES_PART).saturating_sub(for_cap) {
+        match (share - for_fees).saturating_sub(for_cap) {
             sum if sum == 0 || count == 0 => Credit::NONE,
             sum => Credit { sum, count, largest: largest.min(sum) },
         }
@@ -219,6 +247,11 @@ impl Cover {
     pub fn with_own(mut self, amount: Amount) -> Self {
         self.own += Tally::one(amount);
         self
+    }
+
+    /// With so much more room that counts in place of coins.
+    pub fn with_placed(self, room: Amount) -> Self {
+        Self { placed: self.placed + room, ..self }
     }
 
     pub fn is_covered(&self) -> bool {

@@ -133,6 +133,15 @@ handler! {
 }
 
 handler! {
+    renew_order: RenewOrderHandler;
+    changes diary, outgoing;
+    lends diary_calls, incoming, last_height, link, offered_early, unopened, visits, waits;
+    reads backup_fetch, chain, channels, directory, funds, link_history, ownership, purses, recovery,
+        relays, silences, towers, unburied, wake_token;
+    calls acknowledge_end, end_payment, payments;
+}
+
+handler! {
     leave_old_disks: LeaveOldDisksHandler;
     changes link, outgoing, visits;
     lends chain, channels, diary_calls, funds, incoming, last_height, offered_early, unopened,
@@ -544,12 +553,12 @@ handler! {
 
 handler! {
     write_pages: WritePagesHandler;
-    changes diary, diary_calls, link;
+    changes diary, diary_calls, link, towers;
     lends backup_fetch, chain, channels, closed_claims, directory, directory_lookup, funds,
         incoming, last_height, numbers, offered_early, outgoing, ownership, patience, recovery,
-        relays, search, silences, towers, unburied, unopened, visits, waits;
+        relays, search, silences, unburied, unopened, visits, waits;
     reads accepted, link_history, purses, till, wake_token;
-    calls backups, closes, conversation, end_payment, heights, note_changes, open_channel, read_pages, speed, take_directory;
+    calls backups, closes, conversation, end_claim, end_payment, heights, note_changes, open_channel, read_pages, speed, take_directory;
 }
 
 /// Those that the root calls.
@@ -573,6 +582,7 @@ impl Parts {
     announce_move!(pub);
     take_directory!(pub);
     refresh_directory!(pub);
+    renew_order!(pub);
     repay_debt!(pub);
     suspect_close!(pub);
     find_directory!(pub);

@@ -5,7 +5,7 @@ use tallyfern_wire::backup::Generation;
 use crate::borrows::BackupsQuery;
 use crate::records::coins::Wish;
 use crate::records::home::Home;
-use crate::records::outgoing::OutgoingStage;
+use crate::records::incoming::Incoming;
 
 impl BackupsQuery<'_> {
     pub fn is_fetching_backups(&self) -> bool {
@@ -33,6 +33,11 @@ impl BackupsQuery<'_> {
     /// Whether the towers have room only for the ends of the open payments, and for the way out.
     pub fn is_diary_full(&self) -> bool {
         self.keeps_diary() && self.diary.writer.free_places() == 0
+    }
+
+    /// Whether some payment is received but for its docket.
+    pub fn awaits_dockets(&self) -> bool {
+        self.keeps_diary() && self.incoming.iter().any(Incoming::awaits_docket)
     }
 
     /// Whether a restore would lack old lines, which only this file has.
@@ -69,7 +74,8 @@ impl BackupsQuery<'_> {
                 !session.inbox.is_empty()
                     || session.inbox.has_more()
                     || self.incoming.iter().any(|got| !got.guarded && !got.settled)
-                    || self.outgoing.iter().any(|sent| sent.stage == OutgoingStage::Queued)
+                    // One that has lapsed waits for a page.
+                    || self.outgoing.iter().any(|sent| sent.is_queued() && !sent.has_lapsed())
             };
             session.offers.has_more_outcomes()
                 || (self.link.slow_round_trip_ms().is_some() && has_work() && !self.is_diary_full())

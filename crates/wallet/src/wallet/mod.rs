@@ -5,6 +5,7 @@ mod contacts;
 mod directories;
 mod doubts;
 mod frames;
+mod haste;
 mod orders;
 mod pass;
 mod progress;
@@ -160,6 +161,7 @@ impl Wallet {
         self.parts.claim_letters().release_letters();
         self.parts.offer_payment().remember_height();
         self.parts.end_payment().drop_lapsed_offers();
+        self.parts.renew_order().renew_lapsed_orders();
         self.parts.purse().fill_purses();
         self.parts.purse().ask_about_notes();
         self.parts.purse().ask_for_float();
@@ -190,6 +192,7 @@ impl Wallet {
             self.parts.diary.tell_profile(&self.parts.profile);
             self.parts.diary.tell_contacts(&self.parts.contacts);
         }
+        self.parts.write_pages().file_dockets();
         let is_unsaved = self.parts.is_unsaved();
         self.parts.write_pages().write_diary(is_unsaved);
 

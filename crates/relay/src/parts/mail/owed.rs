@@ -1,4 +1,4 @@
-//! What the letters that wait add up to, and how much of that top-ups have put in place.
+//! What the letters that wait add up to.
 
 use std::cmp::Reverse;
 
@@ -12,6 +12,9 @@ use crate::invariants::{Broken, holds};
 use crate::plan::{SMALL, Size, class_of, largest_in};
 use crate::store::{LoadError, Prefix, Sums, Table, stored};
 
+/// Shorter ones are not counted, so that the usual payment writes no row for that.
+const LONG_MAILBOX: usize = 16;
+
 /// Each letter's origin comes with whether coins are set aside for it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Sum {
@@ -20,11 +23,18 @@ pub(super) enum Sum {
     Waiting(RelayId, bool),
     /// Those that a small trunk would not carry, largest first.
     OfSize(RelayId, bool, Reverse<Amount>),
+    /// Its amount counts the letters of long mailboxes, but for the first of each.
+    Later,
 }
 
-pub(super) struct Owed(Sums<Sum>);
+pub(super) struct Owed {
+    sums: Sums<Sum>,
+    /// The payees of an earlier release's letters, until the relay has looked at their channels.
+    /// Each has the count of her letters.
+    unplaced: Table<PhoneId, usize>,
+}
 
-stored!(Owed: 0);
+stored!(Owed: sums, unplaced);
 
 impl Owed {
     /// Also tells whether the letters are yet to be added up.
@@ -32,11 +42,25 @@ impl Owed {
         let mut sums = Sums::load(state, Prefix::OwedSums)?;
         let is_new = sums.is_empty();
         is_new.then(|| sums.set(Sum::Begun, 0, true));
-        Ok((Self(sums), is_new))
+        Ok((Self { sums, unplaced: Table::load(state, Prefix::UnplacedPayees)? }, is_new))
     }
 
     pub fn clear(&mut self) {
-        self.0.retain(|it| it == Sum::Begun);
+        self.sums.retain(|it| it == Sum::Begun);
+        let payees = Vec::from_iter(self.unplaced.iter().map(|(&payee, _)| payee));
+        payees.iter().for_each(|it| _ = self.unplaced.remove(it));
+    }
+
+    /// For the letter with which a mailbox has so many.
+    pub fn count_later(&mut self, letters: usize, is_in: bool) {
+        later(letters).inspect(|&count| self.sums.set(Sum::Later, count, is_in));
+    }
+
+    /// For each letter, while they are added up anew.
+    pub fn find_payee(&mut self, payee: PhoneId) {
+        let letters = self.unplaced.get(&payee).map_or(1, |it| it + 1);
+        self.unplaced.insert(payee, letters);
+        self.count_later(letters, true);
     }
 
     pub fn sums(mail: &Mail) -> impl Iterator<Item = (Sum, Amount)> + use<> {
@@ -49,45 +73,36 @@ impl Owed {
     }
 
     pub fn set(&mut self, mail: &Mail, is_in: bool) {
-        Self::sums(mail).for_each(|(sum, amount)| self.0.set(sum, amount, is_in));
+        Self::sums(mail).for_each(|(sum, amount)| self.sums.set(sum, amount, is_in));
     }
 
-    pub fn check(&self, mut all: Vec<(Sum, Amount)>) -> Result<(), Broken> {
+    pub fn check(
+        &self,
+        mut all: Vec<(Sum, Amount)>,
+        mut payees: Vec<PhoneId>,
+    ) -> Result<(), Broken> {
+        payees.sort_unstable();
+        let counts = payees.chunk_by(|one, next| one == next).flat_map(|it| 1..=it.len());
+        all.extend(counts.filter_map(later).map(|count| (Sum::Later, count)));
         all.push((Sum::Begun, 0));
-        holds(self.0.are_of(all), "the letters that wait add up")
+        holds(self.sums.are_of(all), "the letters that wait add up")
     }
 }
 
-/// The room that fundings have given payees for their letters. Those coins are spent on them.
-pub(super) struct Placed(Table<PhoneId, Amount>);
-
-stored!(Placed: 0);
-
-impl Placed {
-    pub fn load(state: &StateView) -> Result<Self, LoadError> {
-        Table::load(state, Prefix::PlacedRoom).map(Self)
-    }
-
-    fn set(&mut self, payee: PhoneId, room: Amount) {
-        match room {
-            _ if self.0.get(&payee).copied().unwrap_or(0) == room => {}
-            0 => drop(self.0.remove(&payee)),
-            _ => self.0.insert(payee, room),
-        }
-    }
-
-    /// Whichever letter has gone may have taken that room, so the rest then need no more coins than before.
-    pub fn on_letter_gone(&mut self, mail: &Mail) {
-        let room = self.0.get(&mail.payee).map(|it| it.saturating_sub(mail.letter.face.amount));
-        room.inspect(|&room| self.set(mail.payee, room));
-    }
+/// What the letter with which a mailbox has so many adds to [`Sum::Later`].
+fn later(letters: usize) -> Option<u64> {
+    (letters >= LONG_MAILBOX).then_some(if letters == LONG_MAILBOX {
+        letters as u64 - 1
+    } else {
+        1
+    })
 }
 
 impl Mailboxes {
     /// The letters from `origin` that wait, with coins set aside or with none. `largest` is a close
     /// bound, or 0 if a small trunk carries each.
     pub fn waiting_from(&self, origin: RelayId, is_covered: bool) -> Credit {
-        let sums = &self.index.owed().0;
+        let sums = &self.index.owed().sums;
         let [first, last] = [Amount::MAX, 0].map(|it| Sum::OfSize(origin, is_covered, Reverse(it)));
         let (all, largest) =
             (sums.get(Sum::Waiting(origin, is_covered)), sums.range(first..=last).next());
@@ -101,15 +116,16 @@ impl Mailboxes {
         }
     }
 
-    pub fn placed(&self) -> Amount {
-        self.placed.0.range(..).sum()
+    /// How many top-ups the letters can need: one for each, or for a whole mailbox if that is long.
+    pub fn most_top_ups(&self) -> u64 {
+        (self.len() as u64).saturating_sub(self.index.owed().sums.get(Sum::Later).amount)
     }
 
-    /// For a payee whose funding has changed. The relay covers all letters of its `own` phones.
-    pub fn place_room(&mut self, payee: PhoneId, room: Amount, own: RelayId) {
-        let covered =
-            self.of(payee).filter(|it| it.is_waiting() && (it.is_covered() || it.origin == own));
-        let owed = covered.map(|it| summand(it.letter.face)).fold(0, Amount::saturating_add);
-        self.placed.set(payee, room.min(owed));
+    /// Some of the payees whose letters an earlier release has left, each only once.
+    pub fn take_unplaced(&mut self, most: usize) -> Vec<PhoneId> {
+        let unplaced = &mut self.index.owed_mut().unplaced;
+        let payees = Vec::from_iter(unplaced.iter().map(|(&payee, _)| payee).take(most));
+        payees.iter().for_each(|it| _ = unplaced.remove(it));
+        payees
     }
 }

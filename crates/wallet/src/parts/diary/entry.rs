@@ -23,6 +23,7 @@ use crate::parts::contacts::DatedContact;
 use crate::parts::diary::Diary;
 use crate::parts::diary::assurance::Assurance;
 use crate::parts::diary::deliveries::DeliveredRun;
+use crate::parts::diary::dockets::DocketEntry;
 use crate::parts::diary::pieces::Piece;
 use crate::parts::diary::states::BriefState;
 use crate::parts::funds::Funds;
@@ -79,6 +80,8 @@ pub(crate) enum Subject {
     Contact(Number),
     Piece(Nonce, u32),
     Cheat(RelayId),
+    /// By the number of its first payment.
+    Docket(u64),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -119,6 +122,7 @@ pub(crate) enum Entry {
     Piece(Piece),
     /// It has cheated in a channel that is over, which no restore follows on chain.
     Cheat(RelayId),
+    Docket(DocketEntry),
 }
 
 impl Entry {
@@ -145,6 +149,7 @@ impl Entry {
             Self::Profile(_) => Subject::Profile,
             Self::Contact(number, _) => Subject::Contact(number),
             Self::Cheat(relay) => Subject::Cheat(relay),
+            Self::Docket(ref it) => Subject::Docket(it.payments.first().map_or(0, |it| it.number)),
             Self::Piece(ref it) => it.subject(),
             Self::Revision(ref it) => Subject::Revision(it.number, it.revised_ms),
         }
@@ -261,6 +266,8 @@ pub(crate) enum Step {
         known_to_relay: bool,
         paid_from: Option<StateNumber>,
     },
+    /// Its hold is back, and its order in the outbox, which has no lines in a diary.
+    Withdrawn,
 }
 
 impl Progress {
@@ -273,6 +280,9 @@ impl Progress {
 
 impl Step {
     pub fn of_sent(sent: &Outgoing) -> Self {
+        if sent.is_withdrawn() {
+            return Self::Withdrawn;
+        }
         let Outgoing { stage, outcome, returned_after, safe, back_from, .. } = *sent;
         // A page has an end before its user is shown it.
         let called_off = sent.handling.called_off().filter(|_| sent.is_cancelling());
@@ -303,6 +313,7 @@ impl Step {
             self,
             Self::Sent { stage: OutgoingStage::Queued | OutgoingStage::Saved, .. }
                 | Self::Claimed { stage: IncomingStage::Pending, .. }
+                | Self::Withdrawn
         )
     }
 }

@@ -1,21 +1,24 @@
 //! A relay says yes only against coins that are set aside: to its own payers, and to peers as credit.
 //!
-//! Half of what is free is with the peers unasked, so the usual payment waits for no answer, even
+//! Most of what is free is with the peers unasked, so the usual payment waits for no answer, even
 //! while this relay is down. A peer asks for more. An offer that needs idle credit has it recalled,
 //! and waits until the peers have given it back.
 
 mod floats;
+mod payees;
 
 use tallyfern_wire::credit::{Credit, Draws, Grant};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::limits::MAX_AMOUNT;
+use tallyfern_wire::payment::{Face, Notice};
 use tallyfern_wire::peer::ToPeer;
 use tallyfern_wire::phone::Rejection;
-use tallyfern_wire::{Amount, PaymentHash, PhoneId, RelayId};
+use tallyfern_wire::{Amount, PaymentHash, RelayId};
 
 use crate::borrows::KeepCoverHandler;
 use crate::parts::loans::Headroom;
 use crate::parts::mail::{Grants, Mailboxes, summand};
+use crate::parts::payments::Offered;
 use crate::plan::{Cover, Inflow};
 
 /// Whether the coins allow something.
@@ -30,8 +33,9 @@ pub(crate) enum Fit {
 impl KeepCoverHandler<'_> {
     /// Once a block.
     pub fn review_cover(&mut self) {
+        self.drop_stale_earmarks();
         for phone in self.loans.take_changed() {
-            self.mail.place_room(phone, self.room_of(phone), self.settings.id);
+            self.place(phone);
             self.end_float_if_gone(phone);
         }
         self.mail.floats_mut().forget_ended(self.chain.height());
@@ -42,6 +46,8 @@ impl KeepCoverHandler<'_> {
             }
         }
         self.read_cover();
+        self.place_letters_of_earlier_releases();
+        self.keep_openings();
     }
 
     /// Once a block, after trunks have taken their coins.
@@ -192,11 +198,11 @@ impl KeepCoverHandler<'_> {
             return;
         }
         let (account, has_just_asked) = (grants.of(relay), grants.has_just_asked(relay, now_ms));
-        let (share, idle) = (self.share_of(relay), account.idle());
+        // What the peer has saved already comes first.
+        let has_granted = self.grant_up_to(relay, account.overdraft());
+        let (share, idle) = (self.share_of(relay), self.mail.grants().of(relay).idle());
         let unasked = if idle.is_well_under(share) { share.minus(idle) } else { Credit::NONE };
-        let more = self.affordable(relay, unasked.with(account.overdraft()));
-        if more != Credit::NONE {
-            self.change_grants(relay, |it| it.grant(relay, more));
+        if self.grant_up_to(relay, unasked) || has_granted {
             self.tell_grant(relay, None);
         }
         let account = self.mail.grants().of(relay);
@@ -205,6 +211,13 @@ impl KeepCoverHandler<'_> {
         if !has_just_asked && !account.drawn().with(share).plus(ample).holds(account.kept()) {
             self.recall(relay, share);
         }
+    }
+
+    /// Tells whether the coins and the peer's quota allowed any.
+    fn grant_up_to(&mut self, relay: RelayId, most: Credit) -> bool {
+        let more = if most == Credit::NONE { most } else { self.affordable(relay, most) };
+        let is_any = more != Credit::NONE;
+        is_any.then(|| self.change_grants(relay, |it| it.grant(relay, more))).is_some()
     }
 
     /// What the peer is to have unasked.
@@ -219,7 +232,7 @@ impl KeepCoverHandler<'_> {
         self.cover().share(self.position().inflow(relay), self.most())
     }
 
-    /// No top-up gives more than `max_room`, and the room that a payee has may go to another payment.
+    /// For more than `max_room` a peer asks each time, as the payee must have the room.
     fn most(&self) -> Amount {
         self.settings.max_room.min(self.settings.most_on_trunk())
     }
@@ -236,19 +249,33 @@ impl KeepCoverHandler<'_> {
         self.peers.tell(relay, ToPeer::Grant(grant.into()));
     }
 
-    pub fn ask(&mut self, relay: RelayId, (asker, hash): (u64, PaymentHash), draw: Credit) {
+    pub fn ask(&mut self, relay: RelayId, asker: u64, offer: &Offered, draw: Credit) {
+        let notice = offer.address().map(|it| Box::new(it.notice.clone()));
         self.payments.note_ask(relay, draw);
-        self.peers.tell(relay, ToPeer::Ask(asker, hash, draw));
+        self.peers.tell(relay, ToPeer::Ask(asker, offer.face, draw, notice));
     }
 
     /// For an offer that is beyond the peer's credit. With no answer, the peer asks again.
-    pub fn on_ask(&mut self, relay: RelayId, (asker, hash): (u64, PaymentHash), draw: Credit) {
-        if draw.sum > self.most() {
+    pub fn on_ask(
+        &mut self,
+        relay: RelayId,
+        (asker, face @ Face { hash, .. }): (u64, Face),
+        draw: Credit,
+        notice: Option<&Notice>,
+    ) {
+        let payee = |it: &Self| it.payee_in(notice?, face);
+        let has_room =
+            || payee(self).is_some_and(|it| self.has_room_for_large(relay, it, draw.sum));
+        if draw.sum > self.most() && (draw.sum > self.settings.most_on_trunk() || !has_room()) {
             return self.peers.tell(relay, ToPeer::Allowed(asker, hash, Err(Rejection::Amount)));
         }
         let draw = draw.at_most(Credit::payment(MAX_AMOUNT));
         let cover = self.cover();
-        let answer = match self.fit_inflow(relay, |it| it.with_draw(draw), cover) {
+        let fit = match self.fit_inflow(relay, |it| it.with_draw(draw), cover) {
+            Fit::Never => payee(self).map_or(Fit::Never, |it| self.fit_by_room(relay, it, draw)),
+            fit => fit,
+        };
+        let answer = match fit {
             Fit::Soon => return,
             Fit::Now(_) if !self.is_gone(relay) => {
                 let (kept, now_ms) = (self.mail.grants().of(relay).kept(), self.context.now_ms);
@@ -284,19 +311,20 @@ impl KeepCoverHandler<'_> {
         (cover, before): (Cover, Inflow),
     ) {
         let Some(mail) = self.mail.get((origin, hash)) else { return };
-        let (amount, has_draw) = (summand(mail.letter.face), mail.is_covered());
-        if origin == self.settings.id {
-            if !has_draw {
-                // It was saved before its payee was known to be here, and cannot be refused.
-                self.mail.set_covered((origin, hash), true);
-                self.promise(cover.with_own(amount));
-            }
-            return;
+        let (payee, amount, has_draw) = (mail.payee, summand(mail.letter.face), mail.is_covered());
+        if origin != self.settings.id {
+            let is_kept = has_draw && self.mail.grants_mut().draw(origin, amount);
+            self.mail.set_covered((origin, hash), is_kept);
+            self.promise(cover.with_inflow([before, self.position().inflow(origin)]));
+            self.cover_letter((origin, hash));
+        } else if has_draw {
+            self.mail.places_mut().on_letter((payee, hash));
+        } else {
+            // It was saved before its payee was known to be here, and cannot be refused.
+            self.mail.set_covered((origin, hash), true);
+            self.promise(cover.with_own(amount));
         }
-        let is_kept = has_draw && self.mail.grants_mut().draw(origin, amount);
-        self.mail.set_covered((origin, hash), is_kept);
-        self.promise(cover.with_inflow([before, self.position().inflow(origin)]));
-        self.cover_letter((origin, hash));
+        self.keep_opening_for(payee);
     }
 
     /// Tells whether coins are set aside for the letter, as they must be for a ticket. If none are,
@@ -313,18 +341,5 @@ impl KeepCoverHandler<'_> {
             self.change(origin, |mail| mail.set_covered(name, true));
         }
         fits
-    }
-
-    /// For the letters that wait. A top-up counts from the block in which it takes the relay's coins.
-    fn room_of(&self, phone: PhoneId) -> Amount {
-        let confirmed = self.channels.attempts_of(phone).find(|(_, it)| it.is_in_a_block());
-        let tag = confirmed.map(|(tag, _)| tag).or_else(|| self.channels.current(&phone));
-        let Some(record) = tag.and_then(|it| self.channels.get(&it)) else { return 0 };
-        let state = record.channel.newest_state();
-        let claims = state
-            .claims
-            .iter()
-            .filter(|_| !self.mail.is_revealed(record.channel.terms().tag(), state));
-        state.balances.host + claims.map(|it| it.amount).sum::<Amount>()
     }
 }

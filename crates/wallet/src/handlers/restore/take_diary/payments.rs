@@ -59,6 +59,11 @@ impl TakeDiaryHandler<'_> {
         let listed = [self.outgoing.take_restored(), self.incoming.take_restored()].concat();
         let mut history = History { stored, unstored: BTreeMap::new(), told: BTreeSet::new() };
         for told in listed {
+            if self.is_repeat(&told, &mut history) {
+                self.discard(&told);
+                self.effects.retain_events(|event| !event.is_about(&told));
+                continue;
+            }
             let ((mut lines, dates), hash) = (history.lines_of(&told), told.hash());
             lines.extend(told.outgoing().and(self.outgoing.stranded(&hash)));
             lines.retain(|it| it.may_become(&told) && !self.is_claimed_again(it, &told));
@@ -86,6 +91,18 @@ impl TakeDiaryHandler<'_> {
         }
     }
 
+    /// R5: whether a backup has locked another letter with the hash of a payment that was received.
+    /// With no receipt, no phone is known to have claimed it, and none would.
+    fn is_repeat(&self, told: &Payment, history: &mut History) -> bool {
+        let is_other = |(_, it): &(u64, Payment)| {
+            it.received_hash() == Some(told.hash())
+                && it.key() != told.key()
+                && !self.is_claimed_again(it, told)
+        };
+        told.incoming().is_some_and(|got| !got.is_vouched())
+            && (history.stored)(told).iter().any(is_other)
+    }
+
     /// Whether `told` may be a second claim, with money of its own, of one that the history has ended.
     fn is_claimed_again(&self, ended: &Payment, told: &Payment) -> bool {
         let Some(got) = ended.incoming().filter(|_| told.reach() == Reach::Locked) else {
@@ -101,7 +118,7 @@ impl TakeDiaryHandler<'_> {
     /// `home` is its line here and the last state that the diary has of that, if the wallet follows it.
     pub(super) fn recall_payment(
         &mut self,
-        (mut told, mut dating): (Payment, Dating),
+        (mut told, mut dating, is_docketed): (Payment, Dating, bool),
         home: Option<(Line, StateNumber)>,
         channels: &[RecalledChannel],
         history: &mut History,
@@ -139,7 +156,7 @@ impl TakeDiaryHandler<'_> {
             if has_rival {
                 self.end_rival_of(&told);
             }
-            let is_news = told.reach() != told_reach || has_rival;
+            let is_news = told.reach() != told_reach || has_rival || is_docketed;
             // While its hold stands, it is written before it is shown. The phone may be lost in between.
             return self.enter(None, told, Some(&dating), is_news || is_held_delivery);
         };
