@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 
 use crate::backoff::Backoff;
 use crate::context::Context;
-use crate::timing::CLAIM_PAUSE_MS;
 
 /// Pauses leave a claim time for at least this many more tries.
 pub(crate) const TRIES_LEFT: u64 = 256;
+/// The least pause of a claim. Near its deadline, full pauses would use up the blocks that a claim has left.
+const CLAIM_PAUSE_MS: u64 = 250;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Retries {

@@ -137,8 +137,6 @@ pub(crate) const QUESTION_RETRIES: Retries = Retries::after(4, (4000, 16_000));
 pub(crate) const FIRST_CALL_MS: u64 = 4000;
 /// Between later such dials, each of which costs towers more than a whole wake. It doubles twice each time.
 pub(crate) const CALL_RETRIES: Retries = Retries::after(0, (16_000, 256_000));
-/// The least pause of a claim. Near its deadline, full pauses would use up the blocks that a claim has left.
-pub(crate) const CLAIM_PAUSE_MS: u64 = 250;
 /// The most that an envelope's size adds to the wait for the relay (R19). An honest relay shows no
 /// more letters than the link carries in this time, and their record is smaller.
 pub(crate) const RELAYED_TRANSFER_MS: u64 = 4000;
