@@ -30,6 +30,6 @@ Leaving out all TCP of phones that trust datagrams gained next to nothing. Most 
 - A leader that is elected in a jam tells only its first 256 tokens, which has the other relays. The rest are dialling anyway, and its news was 1,000 packets a second.
 - An eager dial gives up a connection to a later replica after 3.9 s, and then pauses like a sparing one. Those that were begun in the squeeze had all connected as it ended. This has no test of its own.
 
-**So the squeeze has no margin, and now fails.** It passes at 54 s or less. Its budget is 1.5 times the calm load, so each packet that a payment saves makes it tighter, while what 10,000 phones send to find a leader stays the same.
+**So the squeeze has no margin, and failed in the last runs,** which came before [the lab remembered its set-up](11401-the-lab-forgot-its-set-up.md). It passes at 54 s or less. Its budget is 1.5 times the calm load, so each packet that a payment saves makes it tighter, while what 10,000 phones send to find a leader stays the same.
 Both leaders stand down within 1.5 s of its start. They are elected again about 8 s after the relief, and the phones' return fills the network for 10 s more. Each such second costs about two at the end.
 A leader that stayed through the squeeze, and answered no new hello meanwhile, would spare most of that. Fewer hellos from idle phones would too, but one that has lost its only hello then misses its 30 s.
