@@ -232,6 +232,8 @@ by their words, so one that has several subjects stands under only one of them.
 - [10505](10505-a-proposal-outlived-a-suspension.md) A proposal outlived its payer's suspension
 - [11201](11201-offers-go-first.md) Offers go first
 - [11203](11203-what-keeps-paid-over-its-target.md) What keeps *paid* over its target
+- [11701](11701-room-in-place-of-coins.md) Room in place of coins
+- [11702](11702-more-credit-unasked.md) More credit unasked
 - [11800](11800-a-payee-was-paid-twice-after-abandon.md) A payee was paid twice after `abandon`
 - [11801](11801-a-close-ended-over-a-lock-that-could-be-claimed.md) A close ended over a lock that could still be claimed
 
@@ -483,10 +485,10 @@ by their words, so one that has several subjects stands under only one of them.
 - [10408](10408-a-busy-channel-filled-its-quota.md) A busy channel filled its quota at the towers
 - [10700](10700-a-revocation-that-no-page-followed.md) A revocation that no page followed
 - [10703](10703-a-new-tower-got-sleepers-expelled.md) A new tower got sleeping phones expelled
+- [11100](11100-unhurried-messages-ride.md) Unhurried messages ride
 - [11200](11200-a-greeting-that-waits-for-busy-towers.md) A greeting that waits for busy towers
 - [11300](11300-received-waits-for-a-docket.md) *Received* waits for a docket at three towers
 - [11602](11602-one-brake-for-all-load.md) One brake for all load
-- [11802](11802-three-more-seeds.md) Three more seeds: a payment to oneself, late signatures, and a false alarm
 - [11803](11803-a-bulletin-had-no-room-of-its-own.md) A bulletin had no room of its own
 
 ## Restores and diaries
@@ -682,6 +684,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [10605](10605-a-token-spent-its-limit-again-after-a-restore.md) A token spent its limit again after a restore
 - [11001](11001-a-deposit-stopped-at-512-coins.md) A deposit stopped at 512 coins
 - [11600](11600-an-outcome-that-died-with-its-leader.md) An outcome that died with its leader
+- [11802](11802-three-more-seeds.md) More seeds: a payment to oneself, late signatures, a false alarm, and one hash twice
 - [11804](11804-ways-out-of-a-full-diary.md) Ways out of a full diary
 
 ## Wallets and apps
@@ -850,6 +853,8 @@ by their words, so one that has several subjects stands under only one of them.
 - [10602](10602-a-repeated-order-was-paid-twice.md) An order that was repeated after a restore was paid twice
 - [10604](10604-a-tills-repeat-was-refused.md) A till's repeat was refused though its sale was accepted
 - [10701](10701-todays-order-of-the-groups.md) Today's order of the groups was taken for where things are
+- [11704](11704-a-sale-was-submitted-again.md) A sale was submitted again
+- [11805](11805-a-renewed-order-waited-for-its-page.md) A renewed order waited for its page
 
 ## Trunks and funds
 
@@ -962,6 +967,8 @@ by their words, so one that has several subjects stands under only one of them.
 - [10206](10206-two-ways-to-strand-a-covered-payment.md) Two ways to strand a covered payment
 - [10502](10502-a-limit-froze-a-wallets-own-money.md) A limit froze a wallet's own money
 - [10702](10702-an-abandoned-relay-kept-its-locks.md) An abandoned relay kept its trunk locks
+- [11700](11700-a-payees-channel-took-others-cover.md) A payee's channel took others' cover
+- [11703](11703-seeds-with-tight-relays.md) Seeds with tight relays
 
 ## Replication and storage
 
@@ -1166,6 +1173,11 @@ by their words, so one that has several subjects stands under only one of them.
 - [10100](10100-the-jam-on-one-machine.md) The jam on one machine
 - [10102](10102-what-waiting-costs.md) What waiting costs
 - [11002](11002-fewer-packets-at-full-size.md) Fewer packets and a fairer line, at full size
+- [11101](11101-servers-datagrams-again.md) Servers' datagrams again
+- [11400](11400-a-phones-packets.md) A phone's packets for a wake
+- [11401](11401-the-lab-forgot-its-set-up.md) The lab forgot that its set-up's datagrams had passed
+- [11402](11402-young-channels-and-the-chain.md) Young channels, the chain, and the jam on real links
+- [11503](11503-a-drain-reloaded-every-relay.md) A drain reloaded every relay
 - [11601](11601-a-brake-that-held-nobody-back.md) A brake that held nobody back locked phones out
 - [11604](11604-one-policy-for-dials.md) One policy for a phone's dials
 
