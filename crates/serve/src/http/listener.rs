@@ -1,6 +1,7 @@
 //! Connections, and their bounds.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,6 +10,8 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::Request;
+use axum::http::header::{CONNECTION, HeaderValue};
+use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -77,9 +80,18 @@ pub async fn serve(listener: TcpListener, router: Router) {
 async fn converse(stream: TcpStream, router: Router, trust: Trust) {
     _ = stream.set_nodelay(true);
     let router = TowerToHyperService::new(router);
-    let service = service_fn(|mut request: Request<_>| {
+    let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(trust.clone());
-        router.call(request)
+        let (has_body, answer) = (!request.body().is_end_stream(), router.call(request));
+        async move {
+            let mut answer = answer.await?;
+            // A refusal can leave the body unread, which ends the connection. A caller that is not
+            // told so sends its next request there, and gets no answer.
+            if has_body && !answer.status().is_success() {
+                answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            Ok::<_, Infallible>(answer)
+        }
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
@@ -88,7 +100,21 @@ async fn converse(stream: TcpStream, router: Router, trust: Trust) {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{Read, Write};
+
     use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_refusal_that_comes_before_the_body_says_that_the_connection_ends() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (stream, _) = listener.accept().await.unwrap();
+        tokio::spawn(converse(stream, Router::new(), Trust::default()));
+        caller.write_all(b"PUT / HTTP/1.1\r\nhost: a\r\ncontent-length: 2\r\n\r\n").unwrap();
+        let mut answer = String::new();
+        caller.read_to_string(&mut answer).unwrap();
+        assert!(answer.contains("404") && answer.contains("connection: close"), "{answer}");
+    }
 
     #[tokio::test]
     async fn a_burst_of_callers_waits_in_the_queue_while_none_is_accepted() {

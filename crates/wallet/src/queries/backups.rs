@@ -40,6 +40,11 @@ impl BackupsQuery<'_> {
         self.keeps_diary() && self.incoming.iter().any(Incoming::awaits_docket)
     }
 
+    /// A docket that is on its way, or that only the relay has failed to file, says nothing of towers.
+    pub fn do_towers_hold_dockets_up(&self) -> bool {
+        self.awaits_dockets() && self.diary_calls.filing.courier.has_failed_again()
+    }
+
     /// Whether a restore would lack old lines, which only this file has.
     pub fn owes_history(&self) -> bool {
         let writer = &self.diary.writer;

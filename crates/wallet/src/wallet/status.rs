@@ -216,7 +216,7 @@ impl Wallet {
         (silent.map(Obstacle::Unanswered).or(shut_in.map(Obstacle::Locked)))
             .or(self.full_diary())
             .or(self.parts.backups().withdrawal_awaits_page().then_some(Obstacle::Withdrawal))
-            .or(self.parts.backups().awaits_dockets().then_some(Obstacle::Towers))
+            .or(self.parts.backups().do_towers_hold_dockets_up().then_some(Obstacle::Towers))
             .or(self.parts.backups().owes_history().then_some(Obstacle::History))
             .filter(|_| self.parts.ownership.read_only().is_none())
     }

@@ -92,6 +92,10 @@ impl Courier {
         self.failures > 0
     }
 
+    pub fn has_failed_again(&self) -> bool {
+        self.failures > 1
+    }
+
     pub fn is_stuck(&self) -> bool {
         self.failures >= PAGE_RETRIES.budget()
     }
