@@ -74,12 +74,21 @@ impl BackupsQuery<'_> {
                 !session.inbox.is_empty()
                     || session.inbox.has_more()
                     || self.incoming.iter().any(|got| !got.guarded && !got.settled)
+                    || self.is_sending_dockets()
                     // One that has lapsed waits for a page.
                     || self.outgoing.iter().any(|sent| sent.is_queued() && !sent.has_lapsed())
             };
             session.offers.has_more_outcomes()
                 || (self.link.slow_round_trip_ms().is_some() && has_work() && !self.is_diary_full())
         })
+    }
+
+    /// A payee waits for those, and each that goes directly takes the link once for every tower.
+    fn is_sending_dockets(&self) -> bool {
+        let courier = &self.diary_calls.filing.courier;
+        courier.is_busy()
+            && courier.has_failed()
+            && self.incoming.iter().any(|it| it.awaits_docket())
     }
 
     /// Its pages only repeat the last volume, and would go to each tower apart, beside its backup.

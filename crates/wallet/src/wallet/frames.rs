@@ -185,7 +185,7 @@ impl Wallet {
             }
             ToPhone::DocketUncarried(request) => {
                 let now_ms = self.parts.context.now_ms();
-                self.parts.diary_calls.filing.courier.on_dropped(request, now_ms)
+                self.parts.diary_calls.filing.on_dropped(request, now_ms)
             }
             _ => unreachable!("the caller has matched it"),
         }

@@ -110,15 +110,17 @@ impl WritePagesHandler<'_> {
     fn send_own_dockets(&mut self, session: Option<LinkId>) {
         let (unsent, courier) =
             (self.diary_calls.filing.unsent(), &self.diary_calls.filing.courier);
-        // A relay carries no docket for a phone that has no channel.
-        let route =
-            if self.channels.home.is_some() { courier.route() } else { courier.route().directly() };
         if unsent.is_empty()
             || !self.effects.is_due(self.context, courier.not_before_ms(self.context))
         {
             return;
         }
-        let group = route.group(&self.docket_groups());
+        let (order, courier) = (self.docket_groups(), &mut self.diary_calls.filing.courier);
+        courier.skip_turned_down(&order);
+        // A relay carries no docket for a phone that has no channel.
+        let route =
+            if self.channels.home.is_some() { courier.route() } else { courier.route().directly() };
+        let group = route.group(&order);
         let ahead = unsent.iter().map(|it| it.sealed.len()).sum();
         for page in unsent {
             self.send_load((Load::Docket, page), (group, route), session, Some(ahead));

@@ -26,6 +26,8 @@ pub(crate) struct Courier {
     route: Route,
     /// The index of the channel for which that was chosen.
     channel: Option<u32>,
+    /// Where the relay has just said that it carries no docket.
+    turned_down: Option<GroupId>,
     has_pages: bool,
     failures: u32,
     pause: Pause,
@@ -116,7 +118,7 @@ impl Courier {
     pub fn follow_work(&mut self, has_pages: bool) {
         self.has_pages = has_pages;
         if !has_pages {
-            self.route = Route::default();
+            (self.route, self.turned_down) = Default::default();
         }
     }
 
@@ -184,12 +186,25 @@ impl Courier {
         self.errands.retain(|_, it| it.page != page);
     }
 
-    /// The relay has dropped it, whether or not the phone was waiting for it yet.
-    pub fn on_dropped(&mut self, number: u32, now_ms: u64) {
-        if self.errand(number).is_some_and(|it| it.through.is_some()) {
+    /// The relay carries none of `pages` to `group`, whether or not the phone was waiting for that yet.
+    pub fn on_dropped(&mut self, pages: &[PageId], group: GroupId, now_ms: u64) {
+        let is_dropped =
+            |it: &Errand| it.through.is_some() && it.group == group && pages.contains(&it.page);
+        let dropped = self.errands.iter().filter(|it| is_dropped(it.1)).map(|(&number, _)| number);
+        for number in Vec::from_iter(dropped) {
             self.set_limit(number, now_ms);
             self.give_up(number, now_ms);
             self.errands.remove(&number);
+        }
+        self.turned_down = Some(group);
+    }
+
+    /// With one group, the next route through the relay would lead to the same towers.
+    pub fn skip_turned_down(&mut self, order: &[GroupId]) {
+        if self.turned_down.take() == Some(self.route.group(order)) {
+            while !self.route.is_direct() {
+                self.route = self.route.next();
+            }
         }
     }
 

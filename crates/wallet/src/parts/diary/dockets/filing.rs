@@ -92,6 +92,16 @@ impl Filing {
         self.open.remove(&id).map(|it| it.payments).unwrap_or_default()
     }
 
+    /// Each repeat of a reveal has left the relay a docket of the same payments, and it files those no sooner.
+    pub fn on_dropped(&mut self, request: u32, now_ms: u64) {
+        let Some(errand) = self.courier.errand(request).filter(|it| it.through.is_some()) else {
+            return;
+        };
+        let payments = self.open.get(&errand.page).map(|it| &it.payments);
+        let alike = self.open.values().filter(|it| Some(&it.payments) == payments);
+        self.courier.on_dropped(&Vec::from_iter(alike.map(|it| it.page.id)), errand.group, now_ms);
+    }
+
     /// Drops those that can show nothing. From its last verdict on, a held one has `patience_ms`.
     pub fn follow(&mut self, incoming: &IncomingPayments, now_ms: u64, patience_ms: u64) {
         let own = self.open.values().filter(|it| it.held.is_none());
