@@ -490,6 +490,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [11300](11300-received-waits-for-a-docket.md) *Received* waits for a docket at three towers
 - [11602](11602-one-brake-for-all-load.md) One brake for all load
 - [11803](11803-a-bulletin-had-no-room-of-its-own.md) A bulletin had no room of its own
+- [11900](11900-a-docket-on-a-narrow-link.md) A docket on a narrow link whose relay has lost the towers
 
 ## Restores and diaries
 
@@ -854,6 +855,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [10604](10604-a-tills-repeat-was-refused.md) A till's repeat was refused though its sale was accepted
 - [10701](10701-todays-order-of-the-groups.md) Today's order of the groups was taken for where things are
 - [11704](11704-a-sale-was-submitted-again.md) A sale was submitted again
+- [11705](11705-four-ways-to-lose-a-float.md) Four ways to lose a float
 - [11805](11805-a-renewed-order-waited-for-its-page.md) A renewed order waited for its page
 
 ## Trunks and funds
