@@ -7,6 +7,7 @@ use tallyfern_wire::channel::Side;
 use tallyfern_wire::directory::Directory;
 
 use crate::deploying::status;
+use crate::old_disks::control_chain;
 use crate::rig::{Rehearsal, SMALL_CLUSTER, Shell, eventually, wait_for_page};
 use crate::theft::PENALTY_WINDOW;
 
@@ -14,16 +15,10 @@ fn leader_of_relay_1(shell: &Shell) -> serde_json::Value {
     status(shell)["relays"][1]["replicas"][0]["status"]["leader"].take()
 }
 
-#[test]
-fn a_payee_counts_as_unpaid_while_it_waits_and_as_a_doubt_once_it_has_given_up() {
+#[tokio::test]
+async fn a_payee_counts_as_unpaid_while_it_waits_and_as_a_doubt_once_it_has_given_up() {
     let shell = Rehearsal::start(SMALL_CLUSTER);
-    let set_max_room = |amount: u64| {
-        let settings = format!("[relay]\nmax_room = {amount}");
-        std::fs::write(shell.path("tallyfern-data/settings.toml"), settings).unwrap();
-        shell.ok("deploy apply");
-        shell.ok("deploy stop relay-1 --force");
-        shell.ok("deploy start");
-    };
+    let control = control_chain(&shell);
     shell.ok("wallet new -w alice --relay 0 --balance 50000000 --wait 90");
     shell.ok("wallet new -w bob --relay 1 --wait 90");
     shell.ok(&format!("wallet pay -w alice {} 40000000 --wait 90", shell.invoice("bob")));
@@ -34,7 +29,9 @@ fn a_payee_counts_as_unpaid_while_it_waits_and_as_a_doubt_once_it_has_given_up()
         })
     };
     expect("/mailbox_letters", 1);
-    set_max_room(20_000_000);
+    // Full blocks keep its top-up out.
+    control.set_block_txs(10).await.unwrap();
+    control.flood(20, 10_000, 50.0).await.unwrap();
     let syncing = shell.start("wallet sync -w bob --wait 90");
     expect("/phones_waiting/payments", 1);
     assert_eq!(status(&shell)["service"]["paid"], "not_everybody");
@@ -47,7 +44,8 @@ fn a_payee_counts_as_unpaid_while_it_waits_and_as_a_doubt_once_it_has_given_up()
     let row = said.lines().find(|it| it.starts_with("relay-1")).unwrap();
     assert!(row.contains(" > "), "the wait is left out of the p99: {said}");
 
-    set_max_room(100_000_000);
+    control.end_floods().await.unwrap();
+    control.set_block_txs(2000).await.unwrap();
     shell.sync_until("bob", |it| it["spendable"] == 41_000_000);
     expect("/phones_waiting/payments", 0);
     expect("/phones_gave_up/payments", 0);

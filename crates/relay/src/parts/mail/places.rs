@@ -199,8 +199,10 @@ impl Mailboxes {
         let owed = amounts.fold(self.places.earmarked_for(payee), Amount::saturating_add);
         let needs_opening = lodging.needs_opening && self.has_any_for(&payee);
         self.places.change(payee, |it| {
-            let (room, before) = (lodging.room.min(owed), owed.min(it.room + it.lost));
-            it.lost = if lodging.is_paying_out { before.saturating_sub(room) } else { 0 };
+            let room = lodging.room.min(owed);
+            // New room first replaces the coins that were set aside for her, as those have paid for it.
+            let lost = (it.lost + it.room.saturating_sub(room)).min(owed - room);
+            it.lost = if lodging.is_paying_out { lost } else { 0 };
             it.room = room;
             it.opening = if needs_opening { it.opening } else { Opening::Needless };
         });

@@ -3,6 +3,7 @@
 use tallyfern_wallet::Expiry;
 
 use super::*;
+use crate::liquidity::scene::received;
 
 const BUYER: usize = 0;
 const SHOP: usize = 1;
@@ -53,6 +54,24 @@ fn a_restored_payee_waits_for_the_room_that_her_payment_counted_on_and_strands_n
     run_blocks(&mut world, 30);
     collect(&mut world, WORKER, wages);
     collect_within(&mut world, SHOP, PRICE, 10 * PROMISE_MS);
+}
+
+#[test]
+fn a_restored_payee_spends_the_coins_of_an_earlier_payment_only_once() {
+    const EACH: Amount = 600_000;
+    let mut world = World::new(Shape { penalty_window: 200, ..shape(2, 8, 10_000_000) });
+    fund(&mut world, 0, [200_000_000]);
+    run_blocks(&mut world, 20);
+    make_room(&mut world);
+    assert_eq!(offer(&mut world, 7, SHOP, &[EACH]), EACH);
+    let wages = fill_up(&mut world);
+    assert_eq!(offer(&mut world, 7, SHOP, &[EACH; 5]), 5 * EACH);
+    world.restore_from_seed(SHOP);
+    world.wake(SHOP);
+    run_blocks(&mut world, 80);
+    collect(&mut world, WORKER, wages);
+    let rest = 6 * EACH - received(&world, SHOP);
+    collect_within(&mut world, SHOP, rest, 20 * PROMISE_MS);
 }
 
 #[test]
