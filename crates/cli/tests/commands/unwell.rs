@@ -31,7 +31,7 @@ async fn a_payee_counts_as_unpaid_while_it_waits_and_as_a_doubt_once_it_has_give
     expect("/mailbox_letters", 1);
     // Full blocks keep its top-up out.
     control.set_block_txs(10).await.unwrap();
-    control.flood(20, 10_000, 50.0).await.unwrap();
+    control.flood(20, 10_000, 100_000.0).await.unwrap();
     let syncing = shell.start("wallet sync -w bob --wait 90");
     expect("/phones_waiting/payments", 1);
     assert_eq!(status(&shell)["service"]["paid"], "not_everybody");
