@@ -491,6 +491,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [11602](11602-one-brake-for-all-load.md) One brake for all load
 - [11803](11803-a-bulletin-had-no-room-of-its-own.md) A bulletin had no room of its own
 - [11900](11900-a-docket-on-a-narrow-link.md) A docket on a narrow link whose relay has lost the towers
+- [11901](11901-a-failover-sent-dockets-to-towers.md) A failover sent payees to their towers
 
 ## Restores and diaries
 

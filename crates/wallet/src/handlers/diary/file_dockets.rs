@@ -20,6 +20,7 @@ use crate::parts::towers::SentReveal;
 use crate::parts::towers::route::Route;
 use crate::records::coins::Wish;
 use crate::records::incoming::Incoming;
+use crate::timing::OWED_PATIENCE_MS;
 
 impl WritePagesHandler<'_> {
     pub fn file_dockets(&mut self) {
@@ -120,6 +121,17 @@ impl WritePagesHandler<'_> {
         // A relay carries no docket for a phone that has no channel.
         let route =
             if self.channels.home.is_some() { courier.route() } else { courier.route().directly() };
+        // A failover cuts all of a relay's payees off together. They wait for it as their records do.
+        if session.is_none()
+            && !route.is_direct()
+            && courier.has_failed()
+            && self.link.failures() <= 2
+        {
+            let until_ms = courier.wait_for_session(self.context.now_ms()) + OWED_PATIENCE_MS;
+            if !self.effects.is_due(self.context, until_ms) {
+                return;
+            }
+        }
         let group = route.group(&order);
         let ahead = unsent.iter().map(|it| it.sealed.len()).sum();
         for page in unsent {
