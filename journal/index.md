@@ -236,6 +236,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [11702](11702-more-credit-unasked.md) More credit unasked
 - [11800](11800-a-payee-was-paid-twice-after-abandon.md) A payee was paid twice after `abandon`
 - [11801](11801-a-close-ended-over-a-lock-that-could-be-claimed.md) A close ended over a lock that could still be claimed
+- [11950](11950-a-refused-draft-passed-for-a-claim.md) The simulator took a refused draft for a claim
 
 ## Closes and the chain
 
