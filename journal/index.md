@@ -236,6 +236,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [11702](11702-more-credit-unasked.md) More credit unasked
 - [11800](11800-a-payee-was-paid-twice-after-abandon.md) A payee was paid twice after `abandon`
 - [11801](11801-a-close-ended-over-a-lock-that-could-be-claimed.md) A close ended over a lock that could still be claimed
+- [11950](11950-a-refused-draft-passed-for-a-claim.md) The simulator took a refused draft for a claim
 
 ## Closes and the chain
 
@@ -491,6 +492,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [11602](11602-one-brake-for-all-load.md) One brake for all load
 - [11803](11803-a-bulletin-had-no-room-of-its-own.md) A bulletin had no room of its own
 - [11900](11900-a-docket-on-a-narrow-link.md) A docket on a narrow link whose relay has lost the towers
+- [11901](11901-a-failover-sent-dockets-to-towers.md) A failover sent payees to their towers
 
 ## Restores and diaries
 
