@@ -21,7 +21,7 @@ A worker's saved wages were then refunded. New room now first replaces the coins
 
 The simulator once showed a payee that was restored three times in place, and then sent no claim for a published lock. Sixteen tries on real processes did not show it.
 
-No tester has yet seen the mends of the floats, a phone's later read of a young funding, or the mend above. None tried a relay that actively lies about dockets.
+The mends of the floats and the one above came after their testers, and a phone's later read of a young funding was only read. None tried a relay that actively lies about dockets.
 
 ## Tests that the review judged weaker
 
@@ -36,3 +36,7 @@ No tester has yet seen the mends of the floats, a phone's later read of a young 
 `a_payee_counts_as_unpaid_while_it_waits…` kept its payee waiting by lowering `max_room` under a saved payment. A relay now delivers that, so full blocks keep her top-up out instead. Its assertions are the same.
 
 The mean pause in `effort.rs` has risen by an eighth.
+
+## A hang that was seen once
+
+On a machine with six times more work than cores, the fuzz target `long_hello` waited for ever: its dial had given up, and the port had taken no hello. It passed in the same minutes in another process, and the cause is not known.

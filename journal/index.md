@@ -486,6 +486,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [10408](10408-a-busy-channel-filled-its-quota.md) A busy channel filled its quota at the towers
 - [10700](10700-a-revocation-that-no-page-followed.md) A revocation that no page followed
 - [10703](10703-a-new-tower-got-sleepers-expelled.md) A new tower got sleeping phones expelled
+- [11003](11003-two-answers-that-came-only-on-a-busy-machine.md) Two answers that came only on a busy machine
 - [11100](11100-unhurried-messages-ride.md) Unhurried messages ride
 - [11200](11200-a-greeting-that-waits-for-busy-towers.md) A greeting that waits for busy towers
 - [11300](11300-received-waits-for-a-docket.md) *Received* waits for a docket at three towers
@@ -686,6 +687,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [10508](10508-customers-of-an-ended-relay-got-no-pass.md) The customers of an ended relay got no pass
 - [10605](10605-a-token-spent-its-limit-again-after-a-restore.md) A token spent its limit again after a restore
 - [11001](11001-a-deposit-stopped-at-512-coins.md) A deposit stopped at 512 coins
+- [11004](11004-what-the-tests-of-the-second-fixes-left-open.md) What the tests of the second fixes left open
 - [11600](11600-an-outcome-that-died-with-its-leader.md) An outcome that died with its leader
 - [11802](11802-three-more-seeds.md) More seeds: a payment to oneself, late signatures, a false alarm, and one hash twice
 - [11804](11804-ways-out-of-a-full-diary.md) Ways out of a full diary
@@ -1176,7 +1178,6 @@ by their words, so one that has several subjects stands under only one of them.
 - [9581](9581-what-a-phones-datagrams-are.md) What a phone's datagrams are
 - [10100](10100-the-jam-on-one-machine.md) The jam on one machine
 - [10102](10102-what-waiting-costs.md) What waiting costs
-- [11002](11002-fewer-packets-at-full-size.md) Fewer packets and a fairer line, at full size
 - [11101](11101-servers-datagrams-again.md) Servers' datagrams again
 - [11400](11400-a-phones-packets.md) A phone's packets for a wake
 - [11401](11401-the-lab-forgot-its-set-up.md) The lab forgot that its set-up's datagrams had passed
@@ -1243,6 +1244,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9662](9662-the-final-check.md) The final check of 0.9.0
 - [10016](10016-what-the-first-fixes-cost-the-storm.md) What the first fixes cost the storm
 - [11000](11000-the-first-fixes-at-full-size.md) The first fixes at full size
+- [11002](11002-fewer-packets-at-full-size.md) Fewer packets and a fairer line, at full size
 - [11605](11605-the-overloaded-part-was-no-worse.md) The overloaded part was no worse
 
 ## Operating
