@@ -37,6 +37,6 @@ The mends of the floats and the one above came after their testers, and a phone'
 
 The mean pause in `effort.rs` has risen by an eighth.
 
-## A hang that was seen once
+## A hang of the fuzzer
 
-On a machine with six times more work than cores, the fuzz target `long_hello` waited for ever: its dial had given up, and the port had taken no hello. It passed in the same minutes in another process, and the cause is not known.
+Beside many other networks, the fuzz target `long_hello` waited for ever in 2 runs of 18. Its server had taken a port that was free for TCP, and had got the same one for UDP only after the dial had given up. The target now picks a port that is free for UDP.

@@ -53,8 +53,9 @@ pub fn long_hello(dice: &mut Dice) -> Option<()> {
     run(async {
         let ((server, mut events), (phone, _events)) = (Switchboard::new(), Switchboard::new());
         let (peer_key, limits) = (server_key.public(), Limits::phones());
-        let port =
-            server.listen_for_phones("127.0.0.1:0", Arc::new(server_key), move |_| Some(limits));
+        // A port that is free for TCP can be another program's for UDP, and no hello would then arrive.
+        let free = UdpSocket::bind("127.0.0.1:0").await.ok()?.local_addr().ok()?.to_string();
+        let port = server.listen_for_phones(&free, Arc::new(server_key), move |_| Some(limits));
         let port = port.await.ok()?;
         // The phone's TCP dial must end here too.
         let (_deaf, middle) = tallyfern_net::bind("127.0.0.1:0").await.unwrap();
