@@ -110,7 +110,8 @@ def test_a_saved_payment_has_its_deadlines_as_times(make: Make) -> None:
     assert alice.deadlines(1) is alice.deadlines(2) is None
     assert alice.sync(PATIENCE_MS).is_finished()
     deadlines = alice.deadlines(1)
-    assert round((deadlines.collect_by_ms - payment.created_ms) / day_ms, 2) == 2
+    # A phone offers with 0.5% more time than was asked for.
+    assert round((deadlines.collect_by_ms - payment.created_ms) / day_ms, 2) == 2.01
     assert deadlines.expiry_ms - deadlines.collect_by_ms == 1200 * BLOCK_MS
     assert alice.time_of_block(2**32 - 1) - alice.time_of_block(0) == (2**32 - 1) * BLOCK_MS
     sync_until(bob, lambda: bob.balance().spendable == 2500)
