@@ -12,6 +12,8 @@ A worker's saved wages were then refunded. New room now first replaces the coins
 | Find | New | Cause | Suggested rule |
 | --- | --- | --- | --- |
 | A payment between a full relay's own phones could not follow its restored payee, and was refunded | No | `fit_own` counts no trunk's cap, and she moves when her relay has no slack for a channel | A relay whose close with her will give a reserve back tells her to wait |
+| A restored trader awaited a sale of 325, and her lost phone's sale of 5,000,000 was refunded | Yes | `name_sales` names lost sales `Kept` whenever `accepted` is not empty | Do so only with passes on, as before |
+| A restored trader left, and most of her lost phone's sale was refunded | Yes | `end_float_if_gone` ends that phone's float too | Keep it until it runs out |
 | An order was paid twice, after a cut between the reveal and its docket, a restore and an abandoned relay | No | The relay acts on the reveal alone | For a payment with a bill, send the docket ahead of the reveal |
 | With one tower full and one down, payments stayed pending | Yes | A docket turns to the diary only once two towers say `Full` | Turn to it once a try has failed and any tower has said so |
 | A restore in mid-renewal showed an unpaid order as *elsewhere* | Yes | The return of the hold has no receipt | Send the page that withdraws the line with that signature |
@@ -21,7 +23,7 @@ A worker's saved wages were then refunded. New room now first replaces the coins
 
 The simulator once showed a payee that was restored three times in place, and then sent no claim for a published lock. Sixteen tries on real processes did not show it.
 
-The mends of the floats and the one above came after their testers, and a phone's later read of a young funding was only read. None tried a relay that actively lies about dockets.
+A phone's later read of a young funding was only read. None tried a relay that actively lies about dockets.
 
 ## Tests that the review judged weaker
 

@@ -1245,6 +1245,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [10016](10016-what-the-first-fixes-cost-the-storm.md) What the first fixes cost the storm
 - [11000](11000-the-first-fixes-at-full-size.md) The first fixes at full size
 - [11002](11002-fewer-packets-at-full-size.md) Fewer packets and a fairer line, at full size
+- [11005](11005-what-the-second-fixes-cost-the-storm.md) What the second fixes cost the storm
 - [11605](11605-the-overloaded-part-was-no-worse.md) The overloaded part was no worse
 
 ## Operating
