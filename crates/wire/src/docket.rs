@@ -29,7 +29,7 @@ pub struct Docket {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DocketPage {
-    /// The phone has heard the verdicts, so the relay files it at once.
+    /// The phone has heard the verdicts, or the page needs none. So the relay files it at once.
     Open(PageUpload),
     Gated(GatedPage),
 }

@@ -78,9 +78,27 @@ pub struct Bill {
     seal: [u8; 8],
 }
 
+/// The end of a seal, which stands for the terms that a bill does not carry.
+type WordingMark = [u8; 3];
+
+/// What an order says beside its name and amount.
+#[derive(Clone, Copy, Serialize)]
+pub struct Wording<'a> {
+    pub memo: &'a str,
+    pub life_s: Option<u64>,
+}
+
+impl Wording<'_> {
+    fn mark(self, payment_key: &DhKey, order: &OrderName) -> WordingMark {
+        let secret = payment_key.secret().derive("wording", &[&codec::encode(&(order, self))]);
+        *secret.0.first_chunk().expect("a secret is longer")
+    }
+}
+
 pub type OrderIdentity = (OrderName, Amount);
 
 impl Bill {
+    /// With no wording, as up to 0.9.0.
     pub fn new(
         payment_key: &DhKey,
         order: OrderName,
@@ -92,8 +110,31 @@ impl Bill {
         Self { order, amount, expires, seal: *secret.0.first_chunk().expect("a secret is longer") }
     }
 
+    #[must_use]
+    pub fn worded(&self, payment_key: &DhKey, wording: Wording) -> Self {
+        self.marked(payment_key, wording.mark(payment_key, &self.order))
+    }
+
+    fn marked(&self, payment_key: &DhKey, mark: WordingMark) -> Self {
+        let text = codec::encode(&(&self.order, self.amount, self.expires, mark));
+        let secret = payment_key.secret().derive("worded bill", &[&text]);
+        let mut seal: [u8; 8] = *secret.0.first_chunk().expect("a secret is longer");
+        *seal.last_chunk_mut().expect("a seal is longer") = mark;
+        Self { seal, ..self.clone() }
+    }
+
+    fn is_worded(&self, payment_key: &DhKey) -> bool {
+        *self == self.marked(payment_key, *self.seal.last_chunk().expect("a seal is longer"))
+    }
+
+    /// `None` if it was made with no wording.
+    pub fn has_wording(&self, payment_key: &DhKey, wording: Wording) -> Option<bool> {
+        self.is_worded(payment_key).then(|| *self == self.worded(payment_key, wording))
+    }
+
     fn is_from(&self, payment_key: &DhKey) -> bool {
-        *self == Self::new(payment_key, self.order.clone(), self.amount, self.expires)
+        self.is_worded(payment_key)
+            || *self == Self::new(payment_key, self.order.clone(), self.amount, self.expires)
     }
 
     pub fn order(&self) -> &OrderName {
@@ -208,6 +249,18 @@ pub(crate) mod tests {
     fn a_plain_slip_takes_five_bytes_and_the_longest_fits() {
         let plain = Slip::new(Moment::of_ms(u64::MAX), Details::default());
         assert_eq!([plain, longest_slip()].map(|it| codec::encode(&it).len()), [5, MAX_SLIP_BYTES]);
+    }
+
+    #[test]
+    fn a_payee_knows_the_wording_of_its_own_bill() {
+        let (key, plain) = (SEED.payment_key(), longest_slip().bill().unwrap().clone());
+        let shoes = Wording { memo: "shoes", life_s: None };
+        let mut bill = plain.worded(&key, shoes);
+        let others = [shoes, Wording { memo: "", ..shoes }, Wording { life_s: Some(9), ..shoes }];
+        assert_eq!(others.map(|it| bill.has_wording(&key, it)), [true, false, false].map(Some));
+        assert!(bill.is_from(&key) && plain.has_wording(&key, shoes).is_none());
+        bill.seal[7] ^= 1;
+        assert!(!bill.is_from(&key));
     }
 
     #[test]

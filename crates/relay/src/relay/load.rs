@@ -69,6 +69,7 @@ impl Relay {
         for peer in self.parts.settings.other_relays() {
             self.parts.decide_payment().recall_unproposed_locks(peer);
         }
+        self.parts.carry_to_towers().take_up_bulletins();
         self.parts.wakes.call_payees(self.parts.context.now_ms, &mut self.parts.effects);
         self.parts.wakes.begin_reminders(self.parts.chain.height(), self.parts.settings.margins());
     }

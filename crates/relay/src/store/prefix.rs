@@ -11,6 +11,7 @@ pub enum Prefix {
     NotesByExpiry = b'&',
     NoteCounts = b'(',
     Namesakes = b')',
+    OwedBulletins = 0xd0,
     Credits = 0xc0,
     Grants = 0xc1,
     Places = 0xc2,

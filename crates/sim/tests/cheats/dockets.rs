@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use tallyfern_sim::cheats::say;
 use tallyfern_sim::{Action, Death, Party, Shape, World};
+use tallyfern_tower::Quotas;
 use tallyfern_wallet::{Event, Expiry, IncomingStage};
 use tallyfern_wire::channel::{Changes, Repayment, Side};
 use tallyfern_wire::diary::{DiaryRequest, Excerpt, PageId};
@@ -208,4 +209,17 @@ fn a_payment_whose_docket_is_filed_goes_back_only_once_a_page_says_that_it_has_l
     world.run_for(30_000);
     restore(&mut world);
     assert_eq!(lines(&world), [(IncomingStage::Lapsed, AMOUNT)]);
+}
+
+#[test]
+fn a_payment_is_received_though_one_tower_has_no_room_for_dockets_and_another_is_down() {
+    let mut world = with_a_letter();
+    let quotas = Quotas { relay_bytes: 0, disk_bytes: 0, ..Quotas::UNLIMITED };
+    let usual = std::mem::replace(&mut world.env.shape.tower_quotas, quotas);
+    world.restart_tower(0);
+    world.env.shape.tower_quotas = usual;
+    world.kill(GROUP[3], Death::Crash);
+    world.run_for(5000);
+    world.wake(PAYEE);
+    assert!(world.run_until(25_000, is_shown));
 }

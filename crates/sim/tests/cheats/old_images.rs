@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use tallyfern_sim::{Action, Party, Shape, World};
+use tallyfern_sim::{Action, Death, Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry, ReadOnly};
 use tallyfern_wire::GroupId;
 use tallyfern_wire::directory::RelayStatus;
@@ -69,6 +69,29 @@ fn an_image_is_shown_up_wherever_a_later_wake_was_cut() {
             .filter(|&frames| close_after_cuts(World::new(shape(2)), phone, [before, frames]));
         assert!(cuts.count() > 0);
     }
+}
+
+#[test]
+fn an_image_is_shown_up_though_its_relays_leader_died_as_the_later_wake_was_cut() {
+    let mut revoked = 0;
+    for frames in 1..10 {
+        let mut world = World::new(Shape { replicas: 3, ..shape(2) });
+        let (image, old) = (world.image(PAYER), state(&world, PAYER));
+        pay(&mut world, PAYER);
+        world.wake(PAYER);
+        world.cut_after(PAYER, frames);
+        world.run_for(1000);
+        world.sleep(PAYER);
+        world.kill(world.leader(0).unwrap(), Death::Crash);
+        world.run_for(15_000);
+        let is_revoked = world.hosted_channel(PAYER).their_secret(old).is_some();
+        world.kill_relay(0);
+        world.run_image(PAYER, image);
+        close(&mut world, PAYER);
+        assert!(!is_revoked || is_shown_up(&world, PAYER), "after {frames} frames");
+        revoked += usize::from(is_revoked);
+    }
+    assert!(revoked > 0);
 }
 
 #[test]

@@ -2,8 +2,9 @@
 
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry, OutgoingStage};
-use tallyfern_wire::Height;
-use tallyfern_wire::phone::{Rejection, ToRelay};
+use tallyfern_wire::backup::Backup;
+use tallyfern_wire::phone::{Rejection, ToPhone, ToRelay};
+use tallyfern_wire::{Height, codec};
 
 use crate::scene::*;
 
@@ -127,7 +128,7 @@ fn restore_and_count(world: &mut World, case: impl std::fmt::Debug) -> usize {
     world.finish();
     let rejected = world.events(PAYER).filter(|it| matches!(it, Event::Rejected { id: 0, .. }));
     match (paid(world), rejected.count(), &lines(world)[..]) {
-        (0, _, [] | [OutgoingStage::Rejected(_) | OutgoingStage::Elsewhere]) => 0,
+        (0, _, [] | [OutgoingStage::Rejected(_)]) => 0,
         (1, 0, [OutgoingStage::Delivered { .. }]) => 1,
         wrong => panic!("{wrong:?}: {case:?}"),
     }
@@ -178,12 +179,39 @@ fn it_is_not_offered_again_once_its_day_in_the_outbox_is_over() {
     finish_with_no_close(&mut world);
 }
 
-/// With one, a relay could have a restored wallet call the order rejected, though it was paid.
+/// The relay keeps the lapsed offer with its receipt, and no page or backup has the renewed one.
 #[test]
-fn the_relay_gets_no_receipt_for_a_hold_whose_order_goes_on() {
-    let mut world = pay_in_a_short_wake(Lost::Proposal, LIFE / 2);
-    let up = Heard::between(&mut world, PAYERS_UP);
-    visit(&mut world, PAYER);
-    assert!(up.count(|it| matches!(it, ToRelay::CallOff(_))) > 0);
-    assert_eq!(up.count(|it| matches!(it, ToRelay::Receipt(..))), 0);
+fn no_relay_has_a_restored_wallet_reject_an_order_that_was_renewed_and_paid() {
+    for lost in ALL_LOST {
+        let mut world = pay_in_a_short_wake(lost, LIFE / 2);
+        world.distrust(PAYERS_RELAY);
+        let mut is_renewed = false;
+        world.rewrite(PAYERS_UP, move |all| {
+            is_renewed |= all.iter().any(|it| matches!(it, ToRelay::Offer(_)));
+            all.retain(|it| match it {
+                ToRelay::Page { .. } => !is_renewed,
+                _ => !matches!(it, ToRelay::OutcomeStored(_)),
+            })
+        });
+        world.wake(PAYER);
+        wait(&mut world, |world| shown!(world, PAYER, Saved) == 1);
+        world.vanish(PAYER);
+        world.remove_taps();
+        visit(&mut world, PAYEE);
+        world.rewrite((PAYERS_UP.1, PAYERS_UP.0), |all| {
+            for message in all {
+                if let ToPhone::BackupPart(part) = message
+                    && let Ok((mut backup, end)) = Backup::decode(part)
+                {
+                    backup.channels.iter_mut().for_each(|it| it.sent.retain(|it| !it.is_saved));
+                    assert!(backup.channels.iter().any(|it| !it.receipts.is_empty()));
+                    *part = codec::encode(&(backup, end));
+                }
+            }
+        });
+        world.restore_from_seed(PAYER);
+        world.wake(PAYER);
+        world.run_to_height(world.height() + 200);
+        assert_eq!((paid(&world), shown!(world, PAYER, Rejected)), (1, 0), "{lost:?}");
+    }
 }

@@ -51,7 +51,7 @@ query! {
 
 query! {
     takings: TakingsQuery;
-    reads accepted, chain, channels, unopened;
+    reads accepted, chain, channels, diary, unopened;
 }
 
 query! {

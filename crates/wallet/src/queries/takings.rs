@@ -6,6 +6,7 @@ use tallyfern_wire::sale::Bill;
 
 use crate::borrows::TakingsQuery;
 use crate::parts::payee::contests::Takings;
+use crate::records::doubt::Doubt;
 use crate::records::home::Home;
 use crate::records::incoming::Incoming;
 
@@ -14,7 +15,9 @@ impl TakingsQuery<'_> {
         let released = Vec::from_iter(self.accepted.released_for(bill));
         let mut locked = released.clone();
         locked.retain(|it| self.channels.homes().any(|home| self.may_open(home, &it.hash)));
-        Takings::of(bill, payments, self.accepted.iter(), (released, locked))
+        let is_silent =
+            self.diary.doubts(false).iter().any(|it| matches!(it, Doubt::SilentRelay(_)));
+        Takings::of(bill, payments, self.accepted.iter(), (released, locked), is_silent)
     }
 
     /// A close opens all of a state's locks or none, so it cannot leave a second payment out.

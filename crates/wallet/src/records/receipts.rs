@@ -10,6 +10,8 @@ use tallyfern_wire::{Amount, PaymentHash, StateNumber, Tag, codec};
 #[derive(Clone, Copy)]
 pub(crate) enum Kind {
     ReturnedHold,
+    /// Likewise, but its order goes on under another hash, so this alone does not end the order.
+    WithdrawnHold,
     /// Once the preimages are out, the next state can only settle their locks (R4).
     Claim(Amount),
     /// A lock of this channel pays it in full. That names no state, and the chain must prove the rest.
@@ -33,6 +35,7 @@ impl Kind {
         let subject = (tag, hash, state);
         let (purpose, text) = match self {
             Self::ReturnedHold => ("returned hold", codec::encode(&subject)),
+            Self::WithdrawnHold => ("withdrawn hold", codec::encode(&subject)),
             Self::NoRepayment => ("no repayment", codec::encode(&subject)),
             Self::Settled(update) => ("settled hold", codec::encode(&(subject, update))),
             Self::Claim(amount) => ("revealed amount", codec::encode(&(subject, amount))),

@@ -111,7 +111,7 @@ fn a_wallets_first_lines_have_true_dates_and_keep_them_in_a_restore() {
 #[test]
 fn a_restored_shop_that_repeats_an_order_is_paid_once() {
     let market = Market::open();
-    let order = |wallet, terms| {
+    let order = |wallet, terms: &str| {
         let line = format!("wallet invoice -w {wallet} --order A17 --amount 50 {terms}");
         market.json(&line)[0]["uri"].as_str().unwrap().to_owned()
     };
@@ -139,8 +139,10 @@ fn a_restored_shop_that_repeats_an_order_is_paid_once() {
 
     // Known from its payment alone, it is no other order.
     restore("new", "newer");
-    order("newer", "--expires 2h --memo shoes");
-    for other in ["--expires 2h --memo hat", "--memo shoes"] {
+    let life = if market.statuses("alice") == ["delivered"] { "2h" } else { "3h" };
+    order("newer", &format!("--expires {life} --memo shoes"));
+    let (hat, bare) = (format!("--expires {life} --memo hat"), format!("--expires {life}"));
+    for other in [&hat, &bare, "--expires 1h --memo shoes", "--memo shoes"] {
         let line = format!("wallet invoice -w newer --order A17 --amount 50 {other}");
         assert!(market.feed(&line, "").unwrap_err().contains("already names"), "{other}");
     }

@@ -2,19 +2,24 @@
 
 use std::collections::BTreeMap;
 
+use tallyfern_replica::StateView;
 use tallyfern_wire::Tag;
 use tallyfern_wire::diary::PageId;
 use tallyfern_wire::tower::RequestId;
 
+use crate::store::{LoadError, Prefix, Roster, stored};
 use crate::timing::BULLETIN_RETRY_MS;
 
 /// Marks a bulletin's request on the towers' links, where no session's number is so high.
 const SESSION: u64 = 1 << 61;
 
 /// At most one for each channel.
-#[derive(Default)]
 pub(crate) struct Bulletins {
     owed: BTreeMap<Tag, Owed>,
+    /// For the next leader: all that are owed, and those in `settled`.
+    roster: Roster<Tag>,
+    /// They leave the roster with the next revocation, so that no commit is made for them alone.
+    settled: Vec<Tag>,
     /// The last try of each, with the acknowledgements that it lacks.
     tries: BTreeMap<u32, (Tag, usize)>,
     last_number: u32,
@@ -28,11 +33,29 @@ struct Owed {
     number: Option<u32>,
 }
 
+stored!(Bulletins: roster);
+
 impl Bulletins {
+    pub fn load(state: &StateView) -> Result<Self, LoadError> {
+        let (owed, settled, tries) = Default::default();
+        let roster = Roster::load(state, Prefix::OwedBulletins)?;
+        Ok(Self { owed, roster, settled, tries, last_number: 0 })
+    }
+
+    /// For a new leader, which cannot tell what page would do instead. Gives their channels.
+    pub fn take_up(&mut self, due_ms: u64) -> Vec<Tag> {
+        let proving_page = PageId { volume: u64::MAX, number: u32::MAX };
+        let tags = Vec::from_iter(self.roster.iter());
+        tags.iter().for_each(|&tag| _ = self.on_revoked(tag, proving_page, due_ms));
+        tags
+    }
+
     /// Gives when the bulletin is due. Further revocations do not put that off.
     pub fn on_revoked(&mut self, tag: Tag, proving_page: PageId, due_ms: u64) -> u64 {
         let due_ms = self.forget(&tag).map_or(due_ms, |earlier_ms| earlier_ms.min(due_ms));
         self.owed.insert(tag, Owed { proving_page, due_ms, tries: 0, number: None });
+        self.settled.drain(..).filter(|&it| it != tag).for_each(|it| self.roster.set(it, false));
+        self.roster.set(tag, true);
         due_ms
     }
 
@@ -46,6 +69,7 @@ impl Bulletins {
     pub fn forget(&mut self, tag: &Tag) -> Option<u64> {
         let owed = self.owed.remove(tag)?;
         owed.number.and_then(|it| self.tries.remove(&it));
+        self.settled.push(*tag);
         Some(owed.due_ms)
     }
 

@@ -87,7 +87,7 @@ struct TowerRequest {
     sent_ms: Option<u64>,
 }
 
-stored!(Towers: grants, memberships, samples);
+stored!(Towers: bulletins, grants, memberships, samples);
 
 impl Towers {
     pub fn load(state: &StateView, count: usize, now_ms: u64) -> Result<Self, LoadError> {
@@ -97,7 +97,7 @@ impl Towers {
             requests: BTreeMap::new(),
             allowances: Allowances::default(),
             backlogs: Backlogs::default(),
-            bulletins: Bulletins::default(),
+            bulletins: Bulletins::load(state)?,
             grants: Grants::load(state)?,
             lags: Lags::default(),
             memberships: Memberships::load(state)?,

@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use tallyfern_wallet::IncomingStage;
 use tallyfern_wallet::phone::Obstacle;
+use tallyfern_wire::directory::RelayStatus;
 
 use super::*;
 
@@ -96,5 +97,50 @@ fn a_payment_that_was_received_before_a_splice_is_restored() {
         let lines = world.env.phone_stores[TRADER].payments.values();
         let stages = Vec::from_iter(lines.filter_map(|it| Some(it.incoming()?.stage)));
         assert_eq!(stages, [IncomingStage::Received], "after {lag_ms} ms");
+    }
+}
+
+/// Her uplink ends right behind her reveal. With `is_filed` her session lasts until the verdict.
+fn lose_trader_and_relay_after_the_reveal(is_filed: bool) -> World {
+    let (mut world, phone, relay) = (world(), Party::Phone(TRADER), Party::Replica(1, 0));
+    visit(&mut world, TRADER);
+    buy(&mut world, FAR, AMOUNT);
+    world.partition(&[&[phone], &[0, 1, 2].map(Party::Tower)]);
+    let is_cut = Rc::new(Cell::new(false));
+    let cuts = is_cut.clone();
+    let reveals = |it: &ToRelay| matches!(it, ToRelay::Upload(it) if it.reveal.is_some());
+    world.rewrite((phone, relay), move |all| {
+        all.retain(|it| !cuts.replace(cuts.get() || reveals(it)))
+    });
+    if !is_filed {
+        world.withhold_dockets((relay, phone));
+    }
+    world.wake(TRADER);
+    assert!(world.run_until(10_000, |_| is_cut.get()));
+    world.run_for(1000);
+    world.vanish(TRADER);
+    world.remove_taps();
+    world.heal();
+    visit(&mut world, FAR);
+    assert_eq!(shown!(world, FAR, Delivered), 1);
+    world.kill_relay(1);
+    world.distrust(relay);
+    world.set_status(1, RelayStatus::Abandoned);
+    world.restore_from_seed(TRADER);
+    world
+}
+
+#[test]
+fn an_order_is_paid_once_though_its_trader_and_her_relay_are_lost_right_after_her_reveal() {
+    for (is_filed, end) in [(true, IncomingStage::Received), (false, IncomingStage::Elsewhere)] {
+        let mut world = lose_trader_and_relay_after_the_reveal(is_filed);
+        world.wake(TRADER);
+        world.run_for(60_000);
+        world.run_to_height(world.height() + 400);
+        buy(&mut world, 2, AMOUNT);
+        world.run_for(60_000);
+        let lines = world.env.phone_stores[TRADER].payments.values();
+        assert_eq!(Vec::from_iter(lines.filter_map(|it| Some(it.incoming()?.stage))), [end]);
+        assert_declined(&mut world, 2);
     }
 }

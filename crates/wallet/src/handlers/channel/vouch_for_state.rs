@@ -33,11 +33,13 @@ impl VouchForStateHandler<'_> {
             signed.and_then(|it| Some((it, it.channel.changes_to(step.state)?)))
         {
             let tag = home.ticket.tag;
-            // A relay could pass such a hold's return off as the end of its order.
-            let goes_on = |hash: &_| self.outgoing.get(hash).is_some_and(Outgoing::wants_renewal);
-            for hash in Vec::from_iter(changes.returned.iter().copied().filter(|it| !goes_on(it))) {
-                self.leave_receipt(Kind::ReturnedHold, tag, hash, step.state);
-                self.outgoing.prove_return(&hash, step.state);
+            for hash in changes.returned.clone() {
+                if self.outgoing.get(&hash).is_some_and(Outgoing::wants_renewal) {
+                    self.leave_receipt(Kind::WithdrawnHold, tag, hash, step.state);
+                } else {
+                    self.leave_receipt(Kind::ReturnedHold, tag, hash, step.state);
+                    self.outgoing.prove_return(&hash, step.state);
+                }
             }
         }
         if let Some(signed) = &mut step.commitment {

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use tallyfern_wire::diary::{DiaryPage, PageUpload};
 use tallyfern_wire::docket::{Docket, DocketPage, GatedPage};
 use tallyfern_wire::envelope::Attestation;
 use tallyfern_wire::phone::ToRelay;
@@ -14,7 +15,7 @@ use crate::io::{LinkId, Output};
 use crate::parts::diary::calls::Load;
 use crate::parts::diary::courier::{Errand, Result};
 use crate::parts::diary::dockets::filing::{AT_ONCE, Filing, Sealed};
-use crate::parts::diary::dockets::{DocketEntry, Docketed, Terms};
+use crate::parts::diary::dockets::{DocketEntry, Docketed, Terms, herald};
 use crate::parts::diary::entry::Entry;
 use crate::parts::towers::SentReveal;
 use crate::parts::towers::route::Route;
@@ -33,8 +34,11 @@ impl WritePagesHandler<'_> {
         }
         let (session, now_ms) = (self.carrying_session(), self.context.now_ms());
         let patience_ms = self.relayed_page_patience_ms();
+        self.diary_calls.filing.courier.tend(now_ms, session);
+        if self.diary_calls.filing.courier.lacks_room() {
+            self.turn_to_diary();
+        }
         let filing = &mut self.diary_calls.filing;
-        filing.courier.tend(now_ms, session);
         filing.follow(&self.incoming, now_ms, patience_ms);
         if let Some((reveal, session)) = reveal.zip(session).filter(|_| !filing.is_in_diary()) {
             self.hand_dockets_over(reveal, session);
@@ -59,32 +63,65 @@ impl WritePagesHandler<'_> {
 
     fn hand_dockets_over(&mut self, reveal: SentReveal, session: LinkId) {
         let SentReveal { request: upload, group, key, payments } = reveal;
+        let has_bill = |hash| self.incoming.get(hash).is_some_and(|it| it.bill().is_some());
+        // A herald proves no delivery. But a slow link may not last until a reveal behind its dockets.
+        let goes_first = payments.iter().any(has_bill) && self.link.slow_round_trip_ms().is_none();
+        self.send_heralds(&payments, (group, session));
         let mut end = 0;
         for part in self.split(&payments).into_iter().take(AT_ONCE) {
             let places = (end, end + part.0.len() as u16);
             let (page, payments) = self.seal_docket(part);
-            let errand = Errand {
-                page: page.id,
-                subject: page.subject(),
-                group,
-                route: Route::default(),
-                through: Some(session),
-                is_notice: false,
-                until_ms: None,
-                findings: BTreeMap::new(),
-            };
-            let request = self.diary_calls.filing.courier.add(errand, self.context.now_ms());
-            self.diary_calls.filing.add_held(
-                (page.clone(), payments),
-                request,
-                self.context.now_ms(),
-            );
-            let keys = self.diary_calls.keys_of(Load::Docket, &self.settings.seed);
-            let page = keys.upload(page, self.directory.group(group));
-            let page = DocketPage::Gated(GatedPage::seal((upload, key), places, &page));
-            self.link.talk().say_wrapped(&ToRelay::Docket(Docket { request, group, page }.into()));
+            let (request, signed) = self.entrust(&page, (group, session), false);
+            self.diary_calls.filing.add_held((page, payments), request, self.context.now_ms());
+            let page = DocketPage::Gated(GatedPage::seal((upload, key), places, &signed));
+            let docket = ToRelay::Docket(Docket { request, group, page }.into());
+            match goes_first {
+                true => self.link.talk().say_wrapped_first(&docket),
+                false => self.link.talk().say_wrapped(&docket),
+            }
             end = places.1;
         }
+    }
+
+    /// They go ahead of the reveal and to its towers, so each tower that opens that has had them.
+    fn send_heralds(&mut self, payments: &[PaymentHash], to @ (group, _): (GroupId, LinkId)) {
+        let claims = payments.iter().filter_map(|hash| self.incoming.numbered(hash));
+        let claims = Vec::from_iter(claims.filter(|it| !self.diary.is_heralded(it.0)));
+        let Some(last) = claims.iter().map(|it| it.0).max() else { return };
+        let mut sent = Vec::new();
+        for entries in herald::all_of(claims.into_iter(), &self.docket_entry(Vec::new())) {
+            let ids = self.diary.take_docket_ids(self.diary_calls.filing.open_ids());
+            let keys = self.diary_calls.keys_of(Load::Docket, &self.settings.seed);
+            let page = keys.seal(ids, &entries, self.effects.draw_bytes());
+            self.diary.keep_docket(page.id);
+            sent.push(page.id);
+            let (request, signed) = self.entrust(&page, to, true);
+            let herald = Docket { request, group, page: DocketPage::Open(signed) };
+            self.link.talk().say_wrapped_first(&ToRelay::Docket(herald.into()));
+        }
+        self.diary_calls.filing.await_heralds(sent, last);
+    }
+
+    /// For a page that the relay files with no limit of time. Gives its request.
+    fn entrust(
+        &mut self,
+        page: &DiaryPage,
+        (group, session): (GroupId, LinkId),
+        is_notice: bool,
+    ) -> (u32, PageUpload) {
+        let errand = Errand {
+            page: page.id,
+            subject: page.subject(),
+            group,
+            route: Route::default(),
+            through: Some(session),
+            is_notice,
+            until_ms: None,
+            findings: BTreeMap::new(),
+        };
+        let request = self.diary_calls.filing.courier.add(errand, self.context.now_ms());
+        let keys = self.diary_calls.keys_of(Load::Docket, &self.settings.seed);
+        (request, keys.upload(page.clone(), self.directory.group(group)))
     }
 
     fn seal_own_dockets(&mut self, awaiting: &[PaymentHash]) {
@@ -165,15 +202,19 @@ impl WritePagesHandler<'_> {
         parts.into_iter().map(with_hashes).collect()
     }
 
-    fn seal_docket(&mut self, (payments, hashes): (Vec<Docketed>, &[PaymentHash])) -> Sealed {
-        let named = payments.iter().map(|it| it.number).zip(hashes.iter().copied()).collect();
-        let (writer, filing) = (&self.diary.writer, &self.diary_calls.filing);
-        let entry = Entry::Docket(DocketEntry {
-            page: writer.next_page().number,
-            first_unstored: writer.first_unstored().number,
+    fn docket_entry(&self, payments: Vec<Docketed>) -> DocketEntry {
+        DocketEntry {
+            page: self.diary.writer.next_page().number,
+            first_unstored: self.diary.writer.first_unstored().number,
             began_s: self.context.date_ms() / 1000,
             payments,
-        });
+        }
+    }
+
+    fn seal_docket(&mut self, (payments, hashes): (Vec<Docketed>, &[PaymentHash])) -> Sealed {
+        let named = payments.iter().map(|it| it.number).zip(hashes.iter().copied()).collect();
+        let (entry, filing) =
+            (Entry::Docket(self.docket_entry(payments)), &self.diary_calls.filing);
         let ids = (!filing.is_in_diary()).then(|| self.diary.take_docket_ids(filing.open_ids()));
         let (keys, nonce) = (
             self.diary_calls.keys_of(Load::Docket, &self.settings.seed),
@@ -190,23 +231,32 @@ impl WritePagesHandler<'_> {
         let result = self.count_answer(Load::Docket, number, tower, answer);
         let filing = &mut self.diary_calls.filing;
         match result {
+            Some(Result::Stored(page, ..)) if filing.is_herald(page) => {
+                filing.on_herald_stored(page).inspect(|&last| self.diary.note_heralded(last));
+            }
             Some(Result::Stored(page, ..)) => {
                 if !filing.is_in_diary() {
-                    self.diary.note_shown_by(page);
+                    self.diary.keep_docket(page);
                 }
                 for (number, hash) in filing.take(page) {
                     self.end_claim().on_docketed(number, &hash);
                 }
             }
-            Some(Result::Full) if !filing.is_in_diary() => {
-                let links = std::mem::replace(filing, Filing::in_diary()).courier.into_links();
-                links.for_each(|link| self.effects.output(Output::Close { link }));
-            }
+            Some(Result::Full) => self.turn_to_diary(),
             // Another copy of the wallet has used its id, so its payments get a new one.
             Some(Result::Taken) => {
                 filing.courier.errand(number).map(|it| it.page).inspect(|&it| _ = filing.take(it));
             }
-            Some(Result::Full) | None => {}
+            None => {}
+        }
+    }
+
+    /// Dockets have no grant, and the diary has.
+    fn turn_to_diary(&mut self) {
+        let filing = &mut self.diary_calls.filing;
+        if !filing.is_in_diary() {
+            let links = std::mem::replace(filing, Filing::in_diary()).courier.into_links();
+            links.for_each(|link| self.effects.output(Output::Close { link }));
         }
     }
 }

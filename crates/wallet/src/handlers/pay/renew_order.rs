@@ -1,8 +1,8 @@
 //! Putting an order back in the outbox, after its relay has ended it as never saved.
 //!
 //! A hash is signed for only once (R9), so the order gets a new secret. It keeps its id and its line.
-//! A restore must not take the lapsed hold for the order's end. So the relay gets no receipt for its
-//! return, and the diary has withdrawn the line, if a page has had it, before the order is offered again.
+//! A restore must not take the lapsed hold for the order's end. So the receipt for its return is
+//! of its own kind, and the diary has withdrawn the line, if a page has had it, before the order is offered again.
 
 use tallyfern_wire::PaymentHash;
 use tallyfern_wire::phone::{Rejection, ToRelay};

@@ -54,7 +54,7 @@ pub(crate) struct Errand {
     pub route: Route,
     /// The session that carries it, unless it goes directly.
     pub through: Option<LinkId>,
-    /// It only tells a group which pages may go, or asks for its room, so nothing waits for it.
+    /// Nothing waits for it: it tells a group which pages may go, asks for its room, or is a herald.
     pub is_notice: bool,
     /// `None` once it has been given up. A late quorum still counts.
     pub until_ms: Option<u64>,
@@ -96,6 +96,12 @@ impl Courier {
 
     pub fn has_failed_again(&self) -> bool {
         self.failures > 1
+    }
+
+    /// Whether a try has failed, and some tower has had no room. The others may be too few.
+    pub fn lacks_room(&self) -> bool {
+        let mut findings = self.errands.values().flat_map(|it| it.findings.values());
+        self.has_failed() && findings.any(|it| it.0 == Finding::Full)
     }
 
     pub fn is_stuck(&self) -> bool {

@@ -353,8 +353,17 @@ impl StoredDiary {
         self.edit().shelf.take_ids(volume, open)
     }
 
-    pub fn note_shown_by(&mut self, docket: PageId) {
-        self.edit().shelf.on_shown_by(docket);
+    pub fn is_heralded(&self, number: u64) -> bool {
+        self.shelf.is_heralded(number)
+    }
+
+    pub fn note_heralded(&mut self, last: u64) {
+        self.edit().shelf.note_heralded(last);
+    }
+
+    /// Until the diary has all that the wallet knows now.
+    pub fn keep_docket(&mut self, docket: PageId) {
+        self.edit().shelf.keep(docket);
     }
 
     /// Call it once the turn's changes are told. A reading may yet bring dockets of earlier volumes.

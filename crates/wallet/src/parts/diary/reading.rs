@@ -118,9 +118,13 @@ impl Reading {
     pub fn add_docket(&mut self, page: &DiaryPage, entries: Vec<Entry>) {
         self.dockets.0.insert(page.id);
         self.dockets.1 = self.dockets.1.max(page.keep_from);
+        let number = if let Some(Entry::Docket(it)) = entries.first() { it.page } else { u32::MAX };
         for entry in entries {
-            let number = if let Entry::Docket(it) = &entry { it.page } else { u32::MAX };
-            self.add_entry(PageId { number, ..page.id }, entry);
+            // That page of the diary was cut after a herald that is dated by it.
+            let known = self.entries.get(&(page.id.volume, entry.subject()));
+            if matches!(entry, Entry::Docket(_)) || known.is_none_or(|it| it.0 < number) {
+                self.add_entry(PageId { number, ..page.id }, entry);
+            }
         }
     }
 
@@ -140,7 +144,7 @@ impl Reading {
         let key = (volume, entry.subject());
         let replaces = |known: u32| match key.1 {
             Subject::Revision(..) => number < known,
-            _ => known < number,
+            _ => known <= number,
         };
         if let Entry::Profile(told) = entry {
             if told.set_ms > self.profile.set_ms {

@@ -33,6 +33,8 @@ enum Stage {
 #[derive(Default)]
 pub(crate) struct Session {
     frames: Frames,
+    /// They leave before all else that the turn has said.
+    first_frames: Frames,
     stage: Stage,
     owes_ready: bool,
     /// The relay may have news later that this session cannot have acknowledged.
@@ -126,6 +128,11 @@ impl Session {
         self.frames.push_wrapped(message);
     }
 
+    /// Likewise, for one that must reach the relay if the turn's reveal does.
+    pub fn say_wrapped_first(&mut self, message: &ToRelay) {
+        self.first_frames.push_wrapped(message);
+    }
+
     /// The relay proposes what a frame has brought, so a batch and the guess behind it share one. What
     /// has been said before a long batch does not wait for it.
     pub fn say_offers(&mut self, offers: &[ToRelay]) {
@@ -144,7 +151,7 @@ impl Session {
         if std::mem::take(&mut self.owes_ready) {
             self.frames.push(&ToRelay::Ready);
         }
-        self.frames.take().collect()
+        self.first_frames.take().chain(self.frames.take()).collect()
     }
 
     pub fn check(&self) -> Result<(), Broken> {

@@ -31,10 +31,11 @@ pub(crate) struct Takings {
     collected: Vec<PaymentHash>,
 }
 
-/// Whether its order counts it. One that has ended unproved counts if its money was kept.
-pub(crate) fn is_collected(got: &Incoming) -> bool {
-    got.is_received()
-        || (got.stage == IncomingStage::Elsewhere && got.settled && (got.guarded || got.delivered))
+/// Whether its order counts it. One that has ended unproved counts if its money was kept, or if a
+/// relay that `is_silent` since a restore may have told its payer *delivered*.
+fn is_collected(got: &Incoming, is_silent: bool) -> bool {
+    let is_kept = got.settled && (got.guarded || got.delivered);
+    got.is_received() || (got.stage == IncomingStage::Elsewhere && (is_kept || is_silent))
 }
 
 impl Takings {
@@ -45,14 +46,16 @@ impl Takings {
         payments: impl IntoIterator<Item = Incoming>,
         accepted: impl Iterator<Item = &'a Accepted>,
         (released, mut locked): (Vec<Face>, Vec<Face>),
+        is_relay_silent: bool,
     ) -> Self {
+        let is_collected = |got: &Incoming| is_collected(got, is_relay_silent);
         let payments = payments.into_iter().filter(|got| got.is_for(bill));
         let latest = BTreeMap::from_iter(payments.map(|got| (got.face.hash, got)));
         let begun =
             latest.values().filter(|it| is_collected(it) || it.stage == IncomingStage::Pending);
         let notes = begun.clone().filter(|got| got.slip.details().part_of.is_some());
         let expiries_of_notes = BTreeSet::from_iter(notes.map(|got| got.face.expiry));
-        let sum = |counts: fn(&Incoming) -> bool| {
+        let sum = |counts: &dyn Fn(&Incoming) -> bool| {
             let amounts = latest.values().filter(|got| counts(got)).map(|got| got.face.amount);
             amounts.fold(0, Amount::saturating_add)
         };
@@ -66,8 +69,8 @@ impl Takings {
             has_part_of_notes: !expiries_of_notes.is_empty(),
             awaits_notes: released.iter().any(|it| expiries_of_notes.contains(&it.expiry)),
             locked,
-            received: sum(is_collected),
-            pending: sum(|got| got.stage == IncomingStage::Pending),
+            received: sum(&is_collected),
+            pending: sum(&|got| got.stage == IncomingStage::Pending),
             accepted: accepted.iter().map(|it| it.face.hash).collect(),
             is_unconfirmed: accepted.iter().any(|it| !it.is_confirmed),
             collected,
@@ -252,7 +255,11 @@ mod tests {
     fn had(received: Amount, pending: Amount) -> Takings {
         let key = tallyfern_wire::crypto::Secret([1; 32]).payment_key();
         let bill = Bill::new(&key, "17".parse().unwrap(), 100, None);
-        Takings { received, pending, ..Takings::of(&bill, [], [].iter(), Default::default()) }
+        Takings {
+            received,
+            pending,
+            ..Takings::of(&bill, [], [].iter(), Default::default(), false)
+        }
     }
 
     #[test]

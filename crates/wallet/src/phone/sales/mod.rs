@@ -8,7 +8,7 @@ mod report;
 use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::name::NameError;
 use tallyfern_wire::request::{PaymentRequest, RequestError};
-use tallyfern_wire::sale::{Bill, OrderName};
+use tallyfern_wire::sale::{Bill, OrderName, Wording};
 use tallyfern_wire::{Amount, Reference};
 
 pub use details::SaleDetails;
@@ -115,34 +115,35 @@ impl Store {
     pub fn put_order(&self, new: NewOrder) -> Result<(Sale, bool), Error> {
         let NewOrder { name, amount, memo, expires_in } = new;
         PaymentRequest::check_terms(Some(amount), &memo).map_err(SaleError::from)?;
-        let made_at = |date: Date| {
-            let expires =
-                expires_in.map(|life| date.later_by(life.seconds().saturating_mul(1000)).moment());
-            let bill = Bill::new(&self.seed().payment_key(), name.clone(), amount, expires);
-            KeptBill { bill, created: date, memo: Some(memo.clone()) }
+        let (key, created) = (self.seed().payment_key(), self.date()?);
+        let wording = Wording { memo: &memo, life_s: expires_in.map(|it| it.seconds()) };
+        let expiry_from = |date: Date| {
+            wording.life_s.map(|life_s| date.later_by(life_s.saturating_mul(1000)).moment())
         };
-        let asked = made_at(self.date()?);
+        let bill = Bill::new(&key, name.clone(), amount, expiry_from(created));
+        let asked =
+            KeptBill { bill: bill.worded(&key, wording), created, memo: Some(memo.clone()) };
         let is_new = self.keep_bill(&asked)?;
         let lost = || self.error(Problem::Damaged("an order cannot be found".into()));
         let (number, known) = self.bill(&name)?.ok_or_else(lost)?;
-        let is_same = match &known.memo {
-            Some(its_memo) => *its_memo == memo && known.bill == made_at(known.created).bill,
-            None => self.may_have_asked(&known.bill, &asked)?,
+        let is_same = match (&known.memo, known.bill.has_wording(&key, wording)) {
+            (Some(it), _) => *it == memo && known.bill.expires() == expiry_from(known.created),
+            (None, Some(is_same)) => is_same,
+            (None, None) => self.may_have_asked(&known.bill, &asked)?,
         };
-        if !is_same {
+        if !is_same || known.bill.amount() != amount {
             return Err(SaleError::NameTaken(name).into());
         }
         Ok((self.sale_of((number, known), &self.account()?)?, is_new))
     }
 
-    /// For an order that is known only from its payments. A buyer can add a memo if it had none.
+    /// For an order of 0.9.0 that is known only from its payments. A buyer can add a memo if it had none.
     fn may_have_asked(&self, known: &Bill, asked: &KeptBill) -> Result<bool, Error> {
         let payments = self.payments_towards(known.order())?;
         let has_memo = |memo: &String| {
             memo.is_empty() || payments.iter().any(|it| it.is_for(known) && it.memo == *memo)
         };
-        Ok(known.is_for_order_of(&asked.bill)
-            && known.expires().is_some() == asked.bill.expires().is_some()
+        Ok(known.expires().is_some() == asked.bill.expires().is_some()
             && asked.memo.as_ref().is_some_and(has_memo))
     }
 

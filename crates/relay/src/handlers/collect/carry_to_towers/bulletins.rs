@@ -24,6 +24,14 @@ impl CarryToTowersHandler<'_> {
         }
     }
 
+    /// For a new leader. It gives the links to the towers time to come up.
+    pub fn take_up_bulletins(&mut self) {
+        let due_ms = self.context.now_ms + BULLETIN_WAIT_MS.0;
+        for tag in self.towers.bulletins_mut().take_up(due_ms) {
+            self.effects.is_due(due_ms, Timer::Bulletin(tag));
+        }
+    }
+
     pub fn post_bulletin(&mut self, tag: Tag) {
         let now_ms = self.context.now_ms;
         let Some((tries, next_ms)) = self.towers.bulletins_mut().begin_try(&tag, now_ms) else {

@@ -8,7 +8,7 @@ use crate::borrows::TakeBackupHandler;
 use crate::handlers::pay::offer_payment::MARKED;
 use crate::parts::payer::Terms;
 use crate::records::home::Home;
-use crate::records::outgoing::Origin;
+use crate::records::outgoing::{Origin, Outgoing};
 use crate::records::purchase::Purchase;
 use crate::records::receipts::{Kind, Receipts};
 
@@ -37,8 +37,12 @@ impl TakeBackupHandler<'_> {
         else {
             return;
         };
-        let back_from =
-            self.vouched_from((Kind::ReturnedHold, home.ticket.tag), receipts, face.hash);
+        let vouched = |kind| self.vouched_from((kind, home.ticket.tag), receipts, face.hash);
+        let back_from = match (vouched(Kind::ReturnedHold), vouched(Kind::WithdrawnHold)) {
+            (None, Some(_)) if self.outgoing.get(&face.hash).is_none() => return,
+            (None, withdrawn) => withdrawn.filter(|_| self.has_line_in_diary(&face.hash)),
+            (returned, _) => returned,
+        };
         let is_held = home.states().any(|state| state.lock(&face.hash).is_some());
         // The money of one that was offered after that state is still in the state's balance.
         let is_later = matches!(origin,
@@ -64,6 +68,15 @@ impl TakeBackupHandler<'_> {
         if *is_saved && home.channel.state().lock(&face.hash).is_some() {
             self.offer_payment().mark_saved(&face.hash);
         }
+    }
+
+    /// An order is renewed only once towers have withdrawn its line. So one that a whole diary still
+    /// has was never offered again.
+    fn has_line_in_diary(&self, hash: &PaymentHash) -> bool {
+        let is_told = |it: &Outgoing| it.sealing().is_none();
+        self.outgoing.get(hash).is_some_and(is_told)
+            && !self.diary.awaits_groups()
+            && !self.diary.has_lost_pages()
     }
 
     pub(super) fn open_label(

@@ -4,6 +4,7 @@
 //! and each docket goes once the wallet's diary has its payments' ends.
 
 pub(crate) mod filing;
+pub(crate) mod herald;
 pub(crate) mod shelf;
 
 use serde::{Deserialize, Serialize};

@@ -11,15 +11,17 @@ use crate::parts::diary::writer::Writer;
 pub(crate) struct Shelf {
     /// In the diary's volume.
     next: u32,
-    /// The earliest docket by which some payments were shown, and the diary's page that follows
-    /// their ends. That is `None` until those are sealed.
+    /// The earliest docket that tells of some payments, and the diary's page that follows what
+    /// it tells. That is `None` until those entries are sealed.
     needed: VecDeque<(PageId, Option<PageId>)>,
+    /// A repeated reveal needs no herald for a payment with a lower number.
+    first_unheralded: u64,
 }
 
 impl Shelf {
     /// The earlier volumes' dockets stay until this one has what they say.
     pub fn begin_volume(&mut self) {
-        *self = Self { next: 0, needed: [(PageId::default(), None)].into() };
+        *self = Self { needed: [(PageId::default(), None)].into(), ..Self::default() };
     }
 
     /// Gives a new docket's id, and the first that must stay. `open` may yet show payments, and a
@@ -30,7 +32,15 @@ impl Shelf {
         [id, self.needed.iter().map(|it| it.0).chain(open).fold(id, Ord::min)]
     }
 
-    pub fn on_shown_by(&mut self, docket: PageId) {
+    pub fn is_heralded(&self, number: u64) -> bool {
+        number < self.first_unheralded
+    }
+
+    pub fn note_heralded(&mut self, last: u64) {
+        self.first_unheralded = last + 1;
+    }
+
+    pub fn keep(&mut self, docket: PageId) {
         match self.needed.back_mut() {
             Some((first, None)) => *first = docket.min(*first),
             _ => self.needed.push_back((docket, None)),
