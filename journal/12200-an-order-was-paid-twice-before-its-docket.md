@@ -18,8 +18,10 @@
 | --- | --- |
 | Only the docket ahead | The relay files it only if the session lasts until the verdict, and the relay does |
 | The docket ahead on a slow link too | The docket of 48 notes takes 8 kbit/s many seconds, and short wakes collected nothing |
-| A herald with every repeat of a reveal | Its 0.7 s took the shortest wake that collects 48 notes from 20 to 21 s. The wallet now notes that towers have it |
 | Counting every unproved claim | A trader whose own breach had undone a claim then declined the next buyer, though her relay had said so |
+
+The herald's 0.7 s cut one test's wake just before its reveal was through, and no later wake of 20 s then collected the sale. Sending no herald that towers have already did not help, though it stays.
+The trace showed an older fault: a reveal with no gate shared its frame with a docket of 8 kB, so the relay never got either. Such a reveal now ends its frame, as a gated one does.
 
 The diary's own page was not used. It goes to another group, and on a slow link it waits behind earlier pages.
 

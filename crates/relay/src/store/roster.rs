@@ -35,6 +35,10 @@ impl<T: Copy + Ord + Hash + Serialize + DeserializeOwned> Roster<T> {
         members.into_iter()
     }
 
+    pub fn has(&self, member: &T) -> bool {
+        self.slot_of.contains_key(member)
+    }
+
     pub fn set(&mut self, member: T, is_in: bool) {
         if is_in && !self.slot_of.contains_key(&member) {
             let slot = self.free.pop().map_or_else(|| self.unused_slot(), |Reverse(it)| it);

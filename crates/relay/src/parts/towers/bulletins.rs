@@ -1,6 +1,6 @@
 //! The channels whose last revocation no tower may know of. Each is owed a bulletin (R8).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use tallyfern_replica::StateView;
 use tallyfern_wire::Tag;
@@ -13,13 +13,18 @@ use crate::timing::BULLETIN_RETRY_MS;
 /// Marks a bulletin's request on the towers' links, where no session's number is so high.
 const SESSION: u64 = 1 << 61;
 
+/// About as long as a wake's updates take.
+const LISTED_MS: u64 = 2000;
+/// More than one, so that the roster shrinks again after a crowd.
+const LOOKS_FOR_EACH_LISTING: usize = 2;
+
 /// At most one for each channel.
 pub(crate) struct Bulletins {
     owed: BTreeMap<Tag, Owed>,
-    /// For the next leader: all that are owed, and those in `settled`.
+    /// For the next leader: all that are owed, and some that were lately.
     roster: Roster<Tag>,
-    /// They leave the roster with the next revocation, so that no commit is made for them alone.
-    settled: Vec<Tag>,
+    /// Its members, each with when it may leave. Only a revocation's commit takes one off.
+    listed: VecDeque<(Tag, u64)>,
     /// The last try of each, with the acknowledgements that it lacks.
     tries: BTreeMap<u32, (Tag, usize)>,
     last_number: u32,
@@ -37,9 +42,9 @@ stored!(Bulletins: roster);
 
 impl Bulletins {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
-        let (owed, settled, tries) = Default::default();
+        let (owed, listed, tries) = Default::default();
         let roster = Roster::load(state, Prefix::OwedBulletins)?;
-        Ok(Self { owed, roster, settled, tries, last_number: 0 })
+        Ok(Self { owed, roster, listed, tries, last_number: 0 })
     }
 
     /// For a new leader, which cannot tell what page would do instead. Gives their channels.
@@ -47,6 +52,7 @@ impl Bulletins {
         let proving_page = PageId { volume: u64::MAX, number: u32::MAX };
         let tags = Vec::from_iter(self.roster.iter());
         tags.iter().for_each(|&tag| _ = self.on_revoked(tag, proving_page, due_ms));
+        self.listed.extend(tags.iter().map(|&tag| (tag, due_ms)));
         tags
     }
 
@@ -54,9 +60,25 @@ impl Bulletins {
     pub fn on_revoked(&mut self, tag: Tag, proving_page: PageId, due_ms: u64) -> u64 {
         let due_ms = self.forget(&tag).map_or(due_ms, |earlier_ms| earlier_ms.min(due_ms));
         self.owed.insert(tag, Owed { proving_page, due_ms, tries: 0, number: None });
-        self.settled.drain(..).filter(|&it| it != tag).for_each(|it| self.roster.set(it, false));
-        self.roster.set(tag, true);
         due_ms
+    }
+
+    /// A wake's revocations share one row, which usually overwrites that of an earlier wake.
+    pub fn list(&mut self, tag: Tag, now_ms: u64) {
+        if self.roster.has(&tag) {
+            return;
+        }
+        for _ in 0..LOOKS_FOR_EACH_LISTING {
+            match self.listed.pop_front_if(|it| it.1 <= now_ms) {
+                Some((old, _)) if self.owed.contains_key(&old) => {
+                    self.listed.push_back((old, now_ms + LISTED_MS))
+                }
+                Some((old, _)) => self.roster.set(old, false),
+                None => break,
+            }
+        }
+        self.roster.set(tag, true);
+        self.listed.push_back((tag, now_ms + LISTED_MS));
     }
 
     pub fn on_page_stored(&mut self, tag: &Tag, page: PageId) {
@@ -69,7 +91,6 @@ impl Bulletins {
     pub fn forget(&mut self, tag: &Tag) -> Option<u64> {
         let owed = self.owed.remove(tag)?;
         owed.number.and_then(|it| self.tries.remove(&it));
-        self.settled.push(*tag);
         Some(owed.due_ms)
     }
 

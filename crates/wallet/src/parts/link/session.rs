@@ -117,8 +117,8 @@ impl Session {
 
     pub fn say(&mut self, message: &ToRelay) {
         self.frames.push(message);
-        // On a narrow link, offers and pages behind it would keep it from the towers for seconds.
-        if matches!(message, ToRelay::Upload(_)) {
+        // On a narrow link, the offers, pages and dockets behind it would hold it up for seconds.
+        if matches!(message, ToRelay::Upload(_) | ToRelay::Reveal(_)) {
             self.frames.end_frame();
         }
     }

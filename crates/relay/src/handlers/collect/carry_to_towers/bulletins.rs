@@ -19,6 +19,7 @@ impl CarryToTowersHandler<'_> {
         let due_ms =
             self.context.now_ms + if is_busy { BULLETIN_WAIT_MS.1 } else { BULLETIN_WAIT_MS.0 };
         let due_ms = self.towers.bulletins_mut().on_revoked(tag, page, due_ms);
+        self.towers.bulletins_mut().list(tag, self.context.now_ms);
         if self.effects.is_due(due_ms, Timer::Bulletin(tag)) {
             self.post_bulletin(tag);
         }
