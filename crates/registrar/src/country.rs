@@ -1,4 +1,4 @@
-//! A country's way of writing numbers, from libphonenumber's tables. Only the operator needs those.
+//! A country's way of writing numbers, from libphonenumber's tables.
 
 use anyhow::Context;
 use phonenumber::metadata::DATABASE;
@@ -51,7 +51,16 @@ mod tests {
             let whole = format!("+{}{example}", country.country_code());
             let (number, own) = (phonenumber::parse(None, &whole).unwrap(), of_mobiles(country));
             let at_home = format!("{}{example}", country.national_prefix().unwrap_or_default());
-            for typed in [at_home, number.format().mode(Mode::International).to_string()] {
+            let [local, abroad] = [Mode::National, Mode::International]
+                .map(|it| number.format().mode(it).to_string());
+            let in_a_spreadsheet = at_home.trim_start_matches('0').into();
+            for typed in [at_home, local, abroad, in_a_spreadsheet, whole[1..].into()] {
+                // So few digits can be a till's.
+                if typed.matches(|it: char| it.is_ascii_digit()).count() < 8
+                    && !typed.starts_with('+')
+                {
+                    continue;
+                }
                 match own.as_ref().unwrap().read(&typed) {
                     Ok(read) => {
                         assert_eq!(read.to_string(), whole, "{typed}");
@@ -64,6 +73,33 @@ mod tests {
         refused.sort_unstable();
         refused.dedup();
         assert_eq!(refused, ["TK"]);
+    }
+
+    #[test]
+    fn a_till_is_taken_in_each_country() {
+        for dialling in DATABASE.iter().filter_map(of_mobiles) {
+            for till in ["52345", "523456", "5234567"] {
+                let read = dialling.read(till).unwrap();
+                assert!(read.to_string().ends_with(till), "{read}");
+                check_written_plainly(read).unwrap();
+            }
+        }
+    }
+
+    #[test]
+    fn a_sound_number_is_read_in_each_local_form() {
+        for (country, typed, whole) in [
+            ("CI", "701234567", "+2250701234567"),
+            ("AR", "011 15-2345-6789", "+5491123456789"),
+            ("BR", "0 21 11 96123-4567", "+5511961234567"),
+            ("ID", "628123456789", "+628123456789"),
+            ("ZA", "52345", "52345"),
+            ("KE", "０７１２－３４５６７８", "+254712345678"),
+        ] {
+            assert_eq!(dialling_of(country).unwrap().read(typed).unwrap().to_string(), whole);
+        }
+        // A digit is missing, and no number of Senegal starts with 0.
+        assert!(dialling_of("SN").unwrap().read("77123456").is_err());
     }
 
     #[test]

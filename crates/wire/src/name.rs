@@ -14,9 +14,14 @@ use crate::codec;
 use crate::crypto::{SignKey, Signature, VerifyKey, digest};
 use crate::directory::Directory;
 use crate::sale::Moment;
-use crate::text::{find_code, visible};
+use crate::spelling::{APOSTROPHES, is_spelling_of};
+use crate::text::find_code;
 
-pub const MAX_NAME_BYTES: usize = 64;
+const MAX_NAME_LETTERS: usize = 64;
+/// A letter of Bengali or Amharic takes three.
+pub const MAX_NAME_BYTES: usize = 128;
+/// In a payment, which relays keep.
+pub(crate) const MAX_SHORT_NAME_BYTES: usize = 64;
 const PUNCTUATION: &str = ".,'&-/#";
 /// Persian and the scripts of India need them within words.
 const JOINERS: [char; 2] = ['\u{200c}', '\u{200d}'];
@@ -35,7 +40,7 @@ pub struct Name(String);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NameError {
-    #[error("a name has 1 to {MAX_NAME_BYTES} bytes")]
+    #[error("a name has 1 to {MAX_NAME_LETTERS} characters, and {MAX_NAME_BYTES} bytes at most")]
     Length,
     #[error("a name starts with a letter or a digit, and has single spaces between its words")]
     Shape,
@@ -88,25 +93,25 @@ impl Name {
     /// Whether `given` names the same party: letter case, accents, punctuation and the order of the
     /// words may differ. It may leave words out, such as a middle name, if two remain.
     pub fn fits(&self, given: &str) -> bool {
-        let (mut own, given) = (plain_words(&self.0), plain_words(given));
-        let is_enough = given.len() >= own.len().min(2);
-        let mut take = |word| own.iter().position(|it| it == word).map(|at| own.swap_remove(at));
-        is_enough && given.iter().all(|word| take(word).is_some())
+        is_spelling_of(&self.0, given)
     }
-}
 
-fn plain_words(text: &str) -> Vec<String> {
-    let is_accent = |it: &char| ('\u{300}'..='\u{36f}').contains(it) || "'’`".contains(*it);
-    let plain = String::from_iter(visible(text).to_lowercase().nfkd().filter(|it| !is_accent(it)));
-    let words = plain.split(|it: char| !it.is_alphanumeric() && !is_combining_mark(it));
-    words.filter(|it| !it.is_empty()).map(Into::into).collect()
+    /// As many of its words as a payment has room for.
+    pub fn shortened(&self) -> Self {
+        let mut text = self.0.as_str();
+        while text.len() > MAX_SHORT_NAME_BYTES {
+            let but_a_letter = || text.strip_suffix(|_| true).unwrap_or_default();
+            text = text.rsplit_once(' ').map_or_else(but_a_letter, |it| it.0);
+        }
+        Self(text.into())
+    }
 }
 
 impl TryFrom<String> for Name {
     type Error = NameError;
 
     fn try_from(text: String) -> Result<Self, NameError> {
-        if !(1..=MAX_NAME_BYTES).contains(&text.len()) {
+        if !(1..=MAX_NAME_BYTES).contains(&text.len()) || text.chars().count() > MAX_NAME_LETTERS {
             return Err(NameError::Length);
         }
         text.split(' ').try_for_each(check_word)?;
@@ -122,8 +127,8 @@ impl FromStr for Name {
     type Err = NameError;
 
     fn from_str(text: &str) -> Result<Self, NameError> {
-        let words = Vec::from_iter(text.split(' ').filter(|word| !word.is_empty()));
-        String::from_iter(words.join(" ").replace('’', "'").nfc()).try_into()
+        let words = Vec::from_iter(text.split([' ', '፡']).filter(|word| !word.is_empty()));
+        String::from_iter(words.join(" ").replace(APOSTROPHES, "'").nfc()).try_into()
     }
 }
 
@@ -257,6 +262,14 @@ mod tests {
     }
 
     #[test]
+    fn a_long_name_is_taken_and_a_payment_has_its_first_words() {
+        let shortened = |text: &str| text.parse::<Name>().unwrap().shortened().to_string();
+        assert_eq!(shortened("মোহাম্মদ আব্দুর রহমান চৌধুরী"), "মোহাম্মদ আব্দুর রহমান");
+        assert_eq!(shortened(&"በ".repeat(42)), "በ".repeat(21));
+        assert_eq!(shortened(&"x".repeat(64)), "x".repeat(64));
+    }
+
+    #[test]
     fn a_name_fits_as_a_payroll_writes_it_and_not_by_one_word() {
         let name: Name = "Zoë Wanjiru Ng'ang'a".parse().unwrap();
         for given in ["ZOE WANJIRU NGANGA", "Ng’ang’a, Zoe", " zoë\u{a0}wanjiru "] {
@@ -277,7 +290,8 @@ mod tests {
         assert_eq!(error("Te\u{430}"), NameError::MixedScripts);
         assert_eq!(error(&format!("x{}", "\u{301}".repeat(5))), NameError::Character('\u{301}'));
         assert_eq!(error("-2"), NameError::Shape);
-        assert_eq!([error(" "), error(&"é".repeat(33))], [NameError::Length, NameError::Length]);
+        assert_eq!([error(" "), error(&"x".repeat(65))], [NameError::Length, NameError::Length]);
+        assert_eq!(error(&"በ".repeat(43)), NameError::Length);
         assert!(codec::decode::<Name>(&codec::encode("a\x1b")).is_err());
     }
 

@@ -253,7 +253,7 @@ mod tests {
 
     #[test]
     fn the_longest_order_reads_back_and_its_amount_cannot_be_changed() {
-        let (seed, name) = (Secret([7; 32]), "x".repeat(MAX_NAME_BYTES).parse().unwrap());
+        let (seed, name) = (Secret([7; 32]), "é".repeat(MAX_NAME_BYTES / 2).parse().unwrap());
         let (key, end) = (seed.identity_key(), Moment::of_ms(u64::MAX));
         let network = Directory { authority: key.public(), ..directory(1) };
         let certificate = Certificate::new(&network, &key, (&key.public(), &name), end);

@@ -7,14 +7,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::DhKey;
 use crate::invoice::Payee;
-use crate::name::{MAX_NAME_BYTES, Name};
+use crate::name::{MAX_SHORT_NAME_BYTES, Name};
 use crate::{Amount, Reference, codec};
 
 const MAX_ORDER_NAME_BYTES: usize = 128;
 /// The name with its length, the amount, the expiry and the seal.
 const MAX_BILL_BYTES: usize = MAX_ORDER_NAME_BYTES + 2 + 10 + 5 + 8;
 /// Besides those two: the time, a return address, two references, six options and a length.
-pub(crate) const MAX_SLIP_BYTES: usize = MAX_BILL_BYTES + MAX_NAME_BYTES + 4 + 103 + 16 + 7;
+pub const MAX_SLIP_BYTES: usize = MAX_BILL_BYTES + MAX_SHORT_NAME_BYTES + 4 + 103 + 16 + 7;
 
 /// Seconds from the Unix epoch, by somebody's clock. Big-endian, so that they sort.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -196,7 +196,7 @@ pub(crate) mod tests {
                 u64::MAX,
                 Some(Moment::of_ms(0)),
             )),
-            payer_name: "x".repeat(MAX_NAME_BYTES).parse().ok(),
+            payer_name: "x".repeat(MAX_SHORT_NAME_BYTES).parse().ok(),
             return_to: Some(payee),
             refund_of: Some(Reference([1; 8])),
             part_of: Some(Reference([2; 8])),

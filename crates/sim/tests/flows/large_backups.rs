@@ -40,7 +40,7 @@ fn forbid_overflows(world: &mut World) -> Rc<Cell<usize>> {
 fn a_firm_with_a_whole_payroll_held_gets_its_backup_and_can_pay_again() {
     const ROWS: u64 = 6700;
     let mut world = World::new(Shape { phones: 2, ..Shape::default() });
-    let name = "n".repeat(MAX_NAME_BYTES).parse().unwrap();
+    let name = "é".repeat(MAX_NAME_BYTES / 2).parse().unwrap();
     let profile = Profile { card: Some(Card { name, certificate: None }), ..Profile::default() };
     world.with_wallet(WORKER, |it| it.set_profile(profile)).unwrap();
     let (invoice, memo) = (world.wallet(WORKER).invoice(), "x".repeat(MAX_MEMO_BYTES));

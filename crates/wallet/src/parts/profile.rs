@@ -33,7 +33,7 @@ impl Profile {
         Details {
             part_of: None,
             bill: invoice.bill().cloned(),
-            payer_name: self.card.as_ref().filter(|_| is_open).map(|card| card.name.clone()),
+            payer_name: self.card.as_ref().filter(|_| is_open).map(|card| card.name.shortened()),
             return_to: (is_open && is_sale).then(own_address),
             refund_of,
         }

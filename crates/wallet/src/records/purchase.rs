@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::name::KnownName;
 use tallyfern_wire::number::Number;
-use tallyfern_wire::sale::{Details, Moment, Slip};
-use tallyfern_wire::upgrade;
+use tallyfern_wire::sale::{Details, MAX_SLIP_BYTES, Moment, Slip};
+use tallyfern_wire::{codec, upgrade};
 
 use crate::records::note::OwnNote;
 
@@ -26,7 +26,11 @@ impl Purchase {
     pub(crate) fn brief(&self) -> Option<Box<Self>> {
         let details = Details { payer_name: None, return_to: None, ..self.slip.details().clone() };
         let slip = Slip::new(Moment::default(), details);
-        let brief = Self { slip, payee_name: self.payee_name.clone(), ..*self };
+        let mut brief = Self { slip, payee_name: self.payee_name.clone(), ..*self };
+        // A relay keeps no more than that.
+        if codec::encode(&brief).len() > MAX_SLIP_BYTES {
+            brief.payee_name.iter_mut().for_each(|it| it.name = it.name.shortened());
+        }
         (brief != Self::default()).then(|| brief.into())
     }
 }

@@ -4,7 +4,6 @@ mod deploy;
 mod firms;
 mod reports;
 mod sales;
-mod spellings;
 
 use serde_json::Value;
 

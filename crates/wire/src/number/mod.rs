@@ -1,12 +1,19 @@
 //! Phone numbers and till numbers, as people type them.
 //!
-//! A phone carries no table of the world's numbering plans. The directory has its own country's.
+//! The directory has the lengths of its own country's numbers. Where those give no reading or
+//! several, libphonenumber's patterns decide. They never overrule the only reading, as new ranges
+//! come into use before an app knows of them.
 
+mod plan;
+
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
 
+use self::plan::Plan;
 use crate::text::{ascii_digit, numeral};
 
 const TILL_DIGITS: RangeInclusive<usize> = 5..=7;
@@ -14,7 +21,7 @@ const TILL_DIGITS: RangeInclusive<usize> = 5..=7;
 const PHONE_DIGITS: RangeInclusive<usize> = 8..=15;
 const FIRST_PHONE: u64 = 10_u64.pow(*TILL_DIGITS.end() as u32);
 const MAX_TEXT_BYTES: usize = 120;
-const SEPARATORS: &str = "-‐‑‒–—−.()";
+const SEPARATORS: &str = "-‐‒–—―−ー.()";
 
 /// A phone's, with its country's code, or a till's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -78,7 +85,12 @@ impl fmt::Display for Number {
 
 /// Whether it starts with a plus, and its digits.
 fn digits_of(text: &str) -> Result<(bool, String), NumberError> {
-    let text = numeral(text).to_ascii_lowercase();
+    // Of the variant forms only the full-width ones are folded, as a ² or a ½ is no digit.
+    let narrow = |it: char| match it {
+        '！'..='～' | '‑' => it.nfkc().next().unwrap_or(it),
+        _ => it,
+    };
+    let text = String::from_iter(numeral(text).chars().map(narrow)).to_ascii_lowercase();
     // Spreadsheets keep a leading zero in these ways.
     let text = text.trim_start_matches(['\'', '’', '=']).trim_matches('"');
     if text.contains("e+") {
@@ -89,21 +101,28 @@ fn digits_of(text: &str) -> Result<(bool, String), NumberError> {
         return Err(NumberError::Decimal);
     }
     // Callers from abroad leave that zero out. At the very start it is the local form.
-    let text = match text.split_once("(0)") {
-        Some((code, rest)) if code.contains(|it: char| it.is_numeric()) => format!("{code}{rest}"),
-        _ => text.to_owned(),
+    let is_left_out = |&(code, rest): &(&str, &str)| {
+        let (code, rest) = (only_digits(code), only_digits(rest));
+        !code.is_empty() && !Plan::has_zero_between(&code, &rest)
     };
+    let text =
+        text.split_once("(0)").filter(is_left_out).map_or(text.into(), |it| [it.0, it.1].concat());
     let mut rest =
         text.chars().filter(|&it| !it.is_whitespace() && !SEPARATORS.contains(it)).peekable();
-    let has_plus = rest.next_if(|it| ['+', '＋'].contains(it)).is_some();
+    let has_plus = rest.next_if_eq(&'+').is_some();
     let digits = rest.map(|it| ascii_digit(it).ok_or(NumberError::Character(it)));
     Ok((has_plus, digits.collect::<Result<_, _>>()?))
 }
 
+fn only_digits(text: &str) -> String {
+    text.chars().filter_map(ascii_digit).collect()
+}
+
 /// Points also part groups of digits, as in 07.12.34.56.78 or 523.000.
 fn is_decimal(text: &str) -> bool {
-    let digits = |it: &str| String::from_iter(it.chars().filter_map(ascii_digit));
-    let [whole, fraction] = &Vec::from_iter(text.split('.').map(digits))[..] else { return false };
+    let [whole, fraction] = &Vec::from_iter(text.split('.').map(only_digits))[..] else {
+        return false;
+    };
     let is_whole = whole.len() >= *TILL_DIGITS.start() && fraction.bytes().all(|it| it == b'0');
     !fraction.is_empty() && (fraction.len() <= 2 || is_whole)
 }
@@ -116,32 +135,59 @@ impl Dialling {
     pub fn read(&self, text: &str) -> Result<Number, NumberError> {
         let ((has_plus, digits), code) = (digits_of(text)?, self.country_code.to_string());
         let abroad = digits.strip_prefix("00").map(|it| it.trim_start_matches('0'));
+        let is_short = TILL_DIGITS.contains(&digits.len()) && !digits.starts_with('0');
+        let is_phone = |it: &str| PHONE_DIGITS.contains(&(code.len() + it.len()));
+        let own = |national: String| format!("{code}{national}");
         let phone = match has_plus.then_some(&*digits).or(abroad) {
             Some(whole) => match whole.strip_prefix(&code) {
-                Some(rest) => self.national(rest).map(|it| format!("{code}{it}")),
+                Some(rest) => self.national(&[rest])?.map(own),
                 None => Some(whole.to_owned()),
             },
-            None => match (self.national(&digits), digits.strip_prefix(&code)) {
-                (Some(own), Some(rest)) if self.national(rest).is_some_and(|it| it != own) => {
-                    return Err(NumberError::Ambiguous(self.country_code));
-                }
-                (None, _) if TILL_DIGITS.contains(&digits.len()) && !digits.starts_with('0') => {
-                    return digits.parse().map(Number).map_err(|_| self.wrong_length());
-                }
-                (own, rest) => own.or_else(|| self.national(rest?)).map(|it| format!("{code}{it}")),
+            None if is_short => match self.by_length(&digits).filter(|it| is_phone(it)) {
+                Some(national) => Some(own(national.into())),
+                None => return digits.parse().map(Number).map_err(|_| self.wrong_length()),
             },
+            None => {
+                let forms = [Some(&*digits), digits.strip_prefix(&code)];
+                self.national(&Vec::from_iter(forms.into_iter().flatten()))?.map(own)
+            }
         };
         let whole = phone.filter(|it| PHONE_DIGITS.contains(&it.len()) && !it.starts_with('0'));
         whole.and_then(|it| it.parse().ok()).map(Number).ok_or_else(|| self.wrong_length())
     }
 
+    /// What follows the country's code, if one of `forms` is what people dial at home.
+    fn national(&self, forms: &[&str]) -> Result<Option<String>, NumberError> {
+        let plan = Plan::of(self.country_code);
+        let is_mobile =
+            |it: &String| self.has_length(it) && plan.is_some_and(|plan| plan.is_mobile(it));
+        let mut readings =
+            BTreeSet::from_iter(forms.iter().filter_map(|it| self.by_length(it).map(String::from)));
+        // A spreadsheet drops a first 0, which can be the number's own, or half of a trunk prefix.
+        let with_zero = |it: &&str| self.by_length(&format!("0{it}")).map(String::from);
+        readings.extend(forms.iter().filter_map(with_zero).filter(is_mobile));
+        if readings.is_empty() {
+            let rewritten = forms.iter().filter_map(|it| Some(plan?.without_home_prefix(it)));
+            readings.extend(rewritten.filter(is_mobile));
+        }
+        if readings.len() > 1 {
+            readings.retain(is_mobile);
+            if readings.len() != 1 {
+                return Err(NumberError::Ambiguous(self.country_code));
+            }
+        }
+        Ok(readings.pop_first())
+    }
+
     /// What follows the country's code, if `digits` is a whole number with or without the trunk prefix.
-    fn national<'a>(&self, digits: &'a str) -> Option<&'a str> {
-        let fits = |it: &&str| {
-            self.lengths.iter().any(|&length| usize::from(length) == it.len())
-                && !(self.trunk_prefix == "0" && it.starts_with('0'))
-        };
+    fn by_length<'a>(&self, digits: &'a str) -> Option<&'a str> {
+        let fits =
+            |it: &&str| self.has_length(it) && !(self.trunk_prefix == "0" && it.starts_with('0'));
         digits.strip_prefix(&*self.trunk_prefix).filter(fits).or(Some(digits).filter(fits))
+    }
+
+    fn has_length(&self, national: &str) -> bool {
+        self.lengths.iter().any(|&length| usize::from(length) == national.len())
     }
 
     fn wrong_length(&self) -> NumberError {
@@ -181,6 +227,7 @@ mod tests {
             "'0712345678",
             "=\"0712345678\"",
             "٠٧١٢٣٤٥٦٧٨",
+            "＋２５４（０）７１２－３４５６７８",
         ] {
             assert_eq!(read(text).as_deref(), Ok("+254712345678"), "{text}");
         }
@@ -189,6 +236,13 @@ mod tests {
         for text in ["+256 772 123456", "+256 (0)772 123456", "00256(0)772123456"] {
             assert_eq!(read(text).as_deref(), Ok("+256772123456"), "{text}");
         }
+    }
+
+    #[test]
+    fn a_zero_that_belongs_to_a_number_is_not_dropped() {
+        assert_eq!(read("+39 (0)6 1234 5678").as_deref(), Ok("+390612345678"));
+        assert_eq!(read("00225 (0)7 01 23 45 67").as_deref(), Ok("+2250701234567"));
+        assert_eq!(read("+39 (0)347 1234567").as_deref(), Ok("+393471234567"));
     }
 
     #[test]
@@ -207,7 +261,8 @@ mod tests {
         assert_eq!(read("0712345678/9"), Err(NumberError::Character('/')));
         assert_eq!(read("\u{202e}0712345678"), Err(NumberError::Character('\u{202e}')));
         let indonesia = Dialling::new(62, "0", vec![9, 10, 11, 12]);
-        assert_eq!(indonesia.read("62812345678"), Err(NumberError::Ambiguous(62)));
+        assert_eq!(indonesia.read("62212345678"), Err(NumberError::Ambiguous(62)));
+        assert_eq!(read("071234567²"), Err(NumberError::Character('²')));
         assert!(!Number::is_meant_by("tally1234567890") && !Number::is_meant_by("Amina"));
     }
 }
