@@ -107,10 +107,20 @@ impl<'a> Quorum<'a> {
         ready.count().min(self.in_step().unwrap_or(0)) as i64 - (self.0.len() / 2 + 1) as i64
     }
 
-    /// The replicas that wait with no store, and the only one that has its own.
+    /// The replicas that wait with no store, and the only one that has its own. A fourth that does
+    /// not count yet is no witness, so it may be the later of two.
     pub fn lost_stores(self) -> Option<(Vec<&'a Report>, &'a Report)> {
         let (lost, others): (Vec<_>, Vec<_>) = self.0.iter().partition(|it| it.is_empty());
-        let [last] = others[..] else { return None };
+        let is_uncounted = |it: &Report| {
+            std::ptr::eq(it, &self.0[self.0.len() - 1])
+                && it.membership().is_some_and(|it| it.is_growing)
+        };
+        let last = match others[..] {
+            [last] => last,
+            [one, fourth] if is_uncounted(fourth) && one.height() >= fourth.height() => one,
+            [one, fourth] if is_uncounted(fourth) && one.status.is_some() => fourth,
+            _ => return None,
+        };
         (lost.len() > 1 && last.height() > Some(0)).then_some((lost, last))
     }
 

@@ -2,6 +2,8 @@
 
 use rustix::process::Signal;
 use tallyfern_chain::ChainControl;
+use tallyfern_deploy::deployment::{Deployment, WithdrawalWish};
+use tallyfern_wire::RelayId;
 
 use crate::month::{at_bank, bank, total};
 use crate::old_disks::{control_chain, on_some_host};
@@ -66,4 +68,22 @@ async fn an_order_that_was_paid_unseen_is_not_replaced() {
     shell.ok(&withdraw(700, "a"));
     shell.fails(&withdraw(600, "b"), 1, "withdrawal a was paid, so nothing is left to replace");
     assert_eq!(at_bank(&shell).await, [700]);
+}
+
+#[tokio::test]
+async fn an_order_that_no_host_has_had_is_not_delivered_by_the_command_that_corrects_it() {
+    let shell = Rehearsal::start("--block-ms 200 --relays 1 --replicas 1");
+    // As a command leaves it that is cut short just after it has signed.
+    let mut deployment = Deployment::open(&shell.path("tallyfern-data")).unwrap();
+    let (key, to) = (deployment.signing_key(&shell.path("signing.key")).unwrap(), bank().key());
+    let (id, relay) = ("a".into(), RelayId(0));
+    let wish = WithdrawalWish { id, relay, amount: Some(700), to, replaces: false };
+    deployment.order_withdrawal(&wish, &key).await.unwrap();
+    drop(deployment);
+    for (id, cause) in [("a", "that of another withdrawal"), ("b", "withdrawal a is not paid yet")]
+    {
+        shell.fails(&withdraw(600, id).replace(" --replace", ""), 1, cause);
+    }
+    shell.ok(&withdraw(600, "b"));
+    assert_eq!(at_bank(&shell).await, [600]);
 }

@@ -9,10 +9,11 @@
 //! the rules.
 
 use raft::ProgressState;
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, Entry, Message, MessageType};
 
 use super::message::Status;
-use super::{MAX_REPLICAS, Machine, raft_id};
+use super::{ELECTION_TICKS, MAX_REPLICAS, Machine, raft_id};
+use crate::batch::Mark;
 
 pub(super) const FOURTH: usize = 3;
 
@@ -104,6 +105,31 @@ impl Machine {
             }) && self.fitness_of(peer).is_some_and(|it| it.is_settled_among_four)
         };
         self.is_settled_among_four() && self.others().all(is_in_step)
+    }
+
+    /// Only one that counts can pass its log on, and no leader is left to count it. So it commits the
+    /// mark by itself, as etcd's `--force-new-cluster` does. The operator has taken the risk.
+    pub(super) fn go_on_from_fourth(&mut self, peer: usize, highest_term: u64) {
+        let raft = &self.node.raft;
+        let is_led = raft.leader_id != raft::INVALID_ID && raft.election_elapsed < ELECTION_TICKS;
+        if self.index != FOURTH || self.is_four() || is_led || !self.takes_part() {
+            return;
+        }
+        tracing::warn!("going on from this replica's store, though it did not count yet");
+        let (term, index) = (highest_term.max(raft.term) + 1, raft.raft_log.last_index());
+        let data = Mark::Four.encode().into();
+        let mark = Entry { term, index: index + 1, data, ..Default::default() };
+        self.step(Message {
+            msg_type: MessageType::MsgAppend,
+            from: raft_id(peer),
+            to: raft.id,
+            term,
+            log_term: raft.raft_log.last_term(),
+            index,
+            commit: mark.index,
+            entries: vec![mark].into(),
+            ..Default::default()
+        });
     }
 
     /// Makes each replica that the log does not count a learner in Raft, and every other a voter.

@@ -171,6 +171,32 @@ fn two_emptied_disks_need_no_operator_and_three_do() {
     heal(&mut cluster);
 }
 
+/// Replica 2 answers the fourth and dies, so the fourth has the whole log and does not count.
+#[test]
+fn the_group_goes_on_from_a_fourth_that_did_not_count_yet() {
+    for emptied in [0..3, 0..2] {
+        let mut cluster = Four::of_sizes([4, 4, 3, 4], Tuning::default().away_ticks, 0);
+        assert!(cluster.reaches(4000, |it| it.commits > 20));
+        cluster.sizes = [4; 4];
+        cluster.isolate(2);
+        (cluster.cut[2][3], cluster.cut[3][2]) = (false, false);
+        restart(&mut cluster, 2);
+        assert!(cluster.reaches(4000, |it| it.has_recovered(3)));
+        cluster.crash(2);
+        cluster.run_for(3000);
+        (cluster.cut, cluster.conditions.load) = (Default::default(), 0.0);
+        cluster.run_for(1000);
+        assert!(machine(&mut cluster, 3).standing().is_growing);
+        (0..3).for_each(|index| cluster.crash(index));
+        emptied.for_each(|index| restart_empty(&mut cluster, index));
+        cluster.start(2);
+        cluster.conditions = CALM;
+        assert!(!commits_within(&mut cluster, 5000));
+        machine(&mut cluster, 0).go_on_from_third();
+        heal(&mut cluster);
+    }
+}
+
 #[test]
 fn an_emptied_replica_serves_beside_a_dead_one_but_does_not_lead() {
     let (mut cluster, [leader, dead, ..]) = serving(0);

@@ -11,7 +11,7 @@ use tallyfern_wire::currency::{TypedAmount, shown};
 use tallyfern_wire::directory::FeeRate;
 
 use super::options::{Key, Options};
-use super::{block_on, spread_directory};
+use super::{block_on, shell, spread_directory};
 use crate::arguments;
 use crate::terminal::say;
 
@@ -105,9 +105,9 @@ impl Withdraw {
         };
         let (relay, to) = (RelayId(self.relay), self.address.key());
         let wish = WithdrawalWish { id: id.clone(), relay, amount, to, replaces: self.replace };
-        deployment.record_settings()?;
-        // This also refuses an outdated plan, which may lack the id.
-        spread_directory(deployment, options)?;
+        // An outdated plan may lack the id. No directory goes out yet, as this folder's last one may
+        // have an order that no host has had, and that this command is to correct.
+        block_on(deployment.check_is_current(&shell(options)?))?;
         let order = block_on(deployment.order_withdrawal(&wish, &key))?;
         let amount = shown(order.amount, currency.as_ref());
         let later = deployment.withdrawal_after(id, relay);
