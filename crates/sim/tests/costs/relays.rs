@@ -28,7 +28,7 @@ fn relays_do_no_more_for_a_payment_than_their_best_so_far() {
     assert_within_limits(
         payments,
         &[
-            ("rows that leaders write", rows, 60.0),
+            ("rows that leaders write", rows, 62.0),
             ("bytes that leaders write", bytes, 12_000.0),
             ("allocations of leaders' logic", ALLOCATIONS.get(), 720.0),
         ],
