@@ -25,6 +25,7 @@ pub use old_cutoffs::EarlyPayments;
 pub use plan::Plan;
 pub use roster::{Change, Roster, Stage};
 pub use shape::{MAX_RELAYS, MAX_TOWERS, PLENTY_FOR_A_PEER, Shape};
+pub use spread::Sites;
 
 /// In a replica's data folder, it tells that one to go on from the only store that is left.
 const GO_ON_FILE: &str = "go-on";

@@ -1,5 +1,7 @@
 //! Which hosts a group's towers go to, so that no phone depends on one site.
 //!
+//! No site has two towers of a group, unless the operator has asked for that.
+//!
 //! A claim takes three towers. On three sites a group of four has two in one site, and stops with
 //! that site. Its phones then spill to their second group, which must not need the same site.
 //! A group of five needs no site.
@@ -12,6 +14,14 @@ use crate::Hosts;
 
 /// With fewer, no group could outlast the loss of each.
 pub(crate) const LEAST_SITES: usize = 3;
+
+/// Whether a site may have two towers of a group. While such a site is down, a relay and one of
+/// the other towers can rob a payee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sites {
+    Apart,
+    Shared,
+}
 
 impl Hosts {
     /// Whether a group with towers on `mates` can have another on `host`. A site gets a second only
@@ -73,6 +83,15 @@ impl Spread {
     pub fn partners_of(&self, group: GroupId) -> Vec<Vec<String>> {
         let partners = self.staying().filter(|&it| self.directory.may_share_channels(group, it));
         partners.map(|it| self.groups[usize::from(it.0)].clone()).collect()
+    }
+
+    /// The first group with two towers in one site, and the name of that site.
+    pub fn doubled(&self) -> Option<(GroupId, &String)> {
+        self.staying().find_map(|group| {
+            let towers = &self.groups[usize::from(group.0)];
+            let host = towers.iter().find(|host| self.hosts.count_beside(host, towers) > 1)?;
+            Some((group, self.hosts.sites.get(host).unwrap_or(host)))
+        })
     }
 
     /// The name of the site without which `group` takes no claim.

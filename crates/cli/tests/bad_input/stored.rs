@@ -29,7 +29,8 @@ fn a_plan_with_an_impossible_number_is_refused_by_its_name() {
     let hosting =
         Hosting { is_rehearsal: true, root: "/opt/net".into(), first_port: 7000, machines };
     let shape = Shape::from(&World { relays: 2, towers: 5, ..World::new(1) });
-    let mut deployment = Deployment::create(&folder, &key, shape, hosting).unwrap();
+    let mut deployment =
+        Deployment::create(&folder, &key, shape, hosting, tallyfern_deploy::Sites::Apart).unwrap();
     let key = deployment.signing_key(&key).unwrap();
     deployment.step(RelayId(1), Stage::Draining, Some(&key)).unwrap();
     drop(deployment);

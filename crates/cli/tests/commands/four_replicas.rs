@@ -14,7 +14,7 @@ fn four_named_sites_get_four_replicas_and_three_are_told_what_they_risk() {
     for (count, has_four) in [(3, false), (4, true), (5, true)] {
         let shell = Shell::new();
         fs::write(shell.path("hosts.txt"), sites(count)).unwrap();
-        let said = shell.ok("deploy init hosts.txt --key signing.key");
+        let said = shell.ok("deploy init hosts.txt --share-sites --key signing.key");
         assert_eq!(said.contains("chain.3") && said.contains("relay-1.3"), has_four, "{said}");
         assert_eq!(said.contains("after a blackout"), !has_four, "{said}");
         let cause = if has_four { "four replicas already" } else { "every site has a replica" };

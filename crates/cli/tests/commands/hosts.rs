@@ -37,7 +37,9 @@ impl Machines {
         let hosts = Hosts::new();
         let machines = Self::new([2, 3, 4].map(|it| hosts.get(it)), None);
         fs::write(machines.shell.path("hosts.txt"), machines.names.join("\n")).unwrap();
-        machines.deploy(&format!("init hosts.txt --key signing.key --first-port 0 {options}"));
+        machines.deploy(&format!(
+            "init hosts.txt --share-sites --key signing.key --first-port 0 {options}"
+        ));
         machines
     }
 

@@ -158,7 +158,7 @@ fn an_install_is_synced_before_its_nodes_are_started() {
     fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
     let noting = r#"sync() { echo "synced $*" >> "$here/done.log"; }"#;
     fs::write(shell.path("remote.sh"), format!("{noting}{REMOTE_SHELL}")).unwrap();
-    shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
+    shell.ok("deploy init hosts.txt --share-sites --key signing.key --first-port 0");
     shell.fails("deploy apply chain --ssh 'sh remote.sh'", 1, "exit status: 9");
     let done = shell.read("done.log");
     assert!(done.contains("start tallyfern-chain"), "{done}");
@@ -176,7 +176,7 @@ fn no_step_of_an_install_closes_the_folder_of_the_disks() {
     let noting =
         r#"chmod() { command chmod "$@"; [ ! -d data ] || stat -c %a data >> "$here/modes"; }"#;
     fs::write(shell.path("remote.sh"), format!("{noting}{REMOTE_SHELL}")).unwrap();
-    shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
+    shell.ok("deploy init hosts.txt --share-sites --key signing.key --first-port 0");
     for _ in 0..2 {
         shell.fails("deploy apply --ssh 'sh remote.sh'", 1, "exit status: 9");
     }

@@ -104,7 +104,7 @@ async fn a_restore_that_refuses_its_directory_takes_no_copy_over() {
     let shell = Shell::new();
     let _cluster = lone_wallet(&shell).await;
     fs::write(shell.path("hosts.txt"), "127.0.0.2\n127.0.0.3\n127.0.0.4").unwrap();
-    shell.ok("deploy init hosts.txt --key signing.key --data other");
+    shell.ok("deploy init hosts.txt --share-sites --key signing.key --data other");
     let words = shell.ok("wallet words");
     fs::remove_dir_all(shell.path(MARKS)).unwrap();
     for (directory, cause) in

@@ -107,7 +107,7 @@ fn loopback_in_the_namespace() {
     let Ok(_) = std::env::var(FOLDER_VARIABLE) else { return };
     let (shell, path) = (Shell::new(), "tallyfern-data/hosts/a.test/config/relay-0.0.toml");
     fs::write(shell.path("hosts.txt"), "a.test\nb.test\nc.test").unwrap();
-    shell.ok("deploy init hosts.txt --key signing.key");
+    shell.ok("deploy init hosts.txt --share-sites --key signing.key");
     fs::write(shell.path(path), shell.read(path).replace("0.0.0.0:", "a.test:")).unwrap();
     let mut replica = shell.start_with_progress(&format!("relay --config {path}"));
     let line = replica.read_until("a.test:");
@@ -120,7 +120,7 @@ fn late_address_in_the_namespace() {
     let Ok(_) = std::env::var(FOLDER_VARIABLE) else { return };
     let shell = Shell::new();
     fs::write(shell.path("hosts.txt"), "a.test 10.0.0.1\nb.test\nc.test").unwrap();
-    shell.ok("deploy init hosts.txt --key signing.key --relays 1");
+    shell.ok("deploy init hosts.txt --share-sites --key signing.key --relays 1");
     let mut tower =
         shell.start_with_progress("tower --config tallyfern-data/hosts/a.test/config/tower-0.toml");
     tower.read_until("the admin interface cannot listen on 10.0.0.1:");
@@ -136,7 +136,7 @@ fn late_address_in_the_namespace() {
 
 fn start_nodes(shell: &Shell, hosts: &str) -> Vec<(Running, String)> {
     fs::write(shell.path("hosts.txt"), hosts).unwrap();
-    shell.ok("deploy init hosts.txt --key signing.key --block-ms 200");
+    shell.ok("deploy init hosts.txt --share-sites --key signing.key --block-ms 200");
     let hosts = fs::read_dir(shell.path("tallyfern-data/hosts")).unwrap();
     let configs = hosts.flat_map(|host| fs::read_dir(host.unwrap().path().join("config")).unwrap());
     let nodes = Vec::from_iter(configs.map(|config| {

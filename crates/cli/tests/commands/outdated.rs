@@ -92,7 +92,7 @@ fn the_hosts_refuse_a_folder_that_lacks_a_change_or_has_gone_another_way() {
     assert_eq!(shell.ok(&line("list", theirs)), shell.ok("deploy list"));
 
     shell.ok("deploy add-relay --key signing.key");
-    shell.ok(&line("add-tower 0 --key signing.key", theirs));
+    shell.ok(&line("add-tower 0 --share-sites --key signing.key", theirs));
     applies(theirs);
     is_refused(ours, "has another directory 1");
     shell.ok(&line("fetch", ours));
@@ -118,7 +118,7 @@ fn with_a_later_setting(earlier: &str) -> Shell {
     let (shell, hosts) = (Shell::new(), [0, 1, 2].map(|_| own_loopback().to_string()));
     fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
     fs::write(shell.path("remote.sh"), format!("echo Welcome\n{REMOTE_SHELL}")).unwrap();
-    shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
+    shell.ok("deploy init hosts.txt --share-sites --key signing.key --first-port 0");
     set(&shell, "tallyfern-data", earlier);
     copy(&shell, "tallyfern-data", "theirs");
     set(&shell, "tallyfern-data", "max_disk_mib = 77");

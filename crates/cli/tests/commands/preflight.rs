@@ -17,7 +17,7 @@ fn network(options: &str) -> (Shell, [String; 3]) {
     let (shell, hosts) = (Shell::new(), [0, 1, 2].map(|_| own_loopback().to_string()));
     fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
     fs::write(shell.path("remote.sh"), REMOTE_SHELL).unwrap();
-    shell.ok(&format!("deploy init hosts.txt --key signing.key {options}"));
+    shell.ok(&format!("deploy init hosts.txt --share-sites --key signing.key {options}"));
     (shell, hosts)
 }
 

@@ -43,7 +43,7 @@ fn no_command_gives_a_site_two_of_a_family_while_another_has_none() {
         shell.fails("deploy init hosts.txt --key signing.key", 1, cause);
     }
     fs::write(shell.path("hosts.txt"), nine_hosts()).unwrap();
-    shell.ok("deploy init hosts.txt --key signing.key --relays 6 --towers 9");
+    shell.ok("deploy init hosts.txt --share-sites --key signing.key --relays 6 --towers 9");
     assert_families_are_apart(&shell);
     let line = |command: &str| format!("deploy {command} --key signing.key");
     shell.ok(&line("add-group"));

@@ -106,7 +106,7 @@ fn a_relay_is_removed_only_without_coins_and_is_then_stopped_with_everything() {
 fn a_step_that_fails_over_the_settings_has_changed_nothing() {
     let shell = Shell::new();
     fs::write(shell.path("hosts.txt"), "a.example\nb.example\nc.example\n").unwrap();
-    shell.ok("deploy init hosts.txt --key signing.key");
+    shell.ok("deploy init hosts.txt --share-sites --key signing.key");
     let plan = shell.read("tallyfern-data/deployment.toml");
     fs::write(shell.path("tallyfern-data/settings.toml"), "[relay]\nmax_rooom = 5\n").unwrap();
     for step in ["add-relay", "add-group", "drain relay-0"] {
@@ -120,7 +120,7 @@ fn with_a_spare_host() -> (Shell, String) {
     let (shell, [hosts @ .., spare]) = (Shell::new(), [(); 4].map(|()| own_loopback().to_string()));
     fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
     fs::write(shell.path("remote.sh"), REMOTE_SHELL).unwrap();
-    shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
+    shell.ok("deploy init hosts.txt --share-sites --key signing.key --first-port 0");
     shell.ok(&format!("deploy host {spare}"));
     (shell, spare)
 }
@@ -140,7 +140,7 @@ fn another_networks_host_that_was_added_by_mistake_is_left_alone_and_can_be_forg
     let (shell, spare) = with_a_spare_host();
     fs::write(shell.path("hosts.txt"), format!("{spare}\n{}\n{}", own_loopback(), own_loopback()))
         .unwrap();
-    shell.ok("deploy init hosts.txt --key b.key --data b --first-port 0");
+    shell.ok("deploy init hosts.txt --share-sites --key b.key --data b --first-port 0");
     shell.fails(
         &format!("deploy apply {spare} --data b --ssh 'sh remote.sh'"),
         1,

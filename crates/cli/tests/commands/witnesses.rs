@@ -20,7 +20,7 @@ fn on_three_sites_a_group_gets_a_fifth_tower_if_its_phones_would_depend_on_one_s
     let shell = Shell::new();
     fs::write(shell.path("hosts.txt"), "a.test\nb.test\nc.test").unwrap();
     shell.fails("deploy init hosts.txt --key signing.key --towers 4", 1, "give --towers 5 or 8");
-    let said = shell.ok("deploy init hosts.txt --key signing.key");
+    let said = shell.ok("deploy init hosts.txt --share-sites --key signing.key");
     assert!(said.contains("While that site is down"), "{said}");
     (0..4).for_each(|_| drop(shell.ok("deploy add-group --key signing.key")));
     assert_eq!(group_sizes(&shell), [5, 4, 4, 4, 5]);
@@ -64,6 +64,27 @@ fn four_groups_of_four_on_three_sites_pay_without_any_one_of_them() {
         said if said.contains("first give it a fifth tower") => Ok(()),
         said => Err(said),
     });
+}
+
+#[test]
+fn no_site_gets_two_towers_of_a_group_unless_the_operator_asks_for_that() {
+    let shell = Shell::new();
+    let hosts = "a.test site=a\nb.test site=b\nc.test site=c\nd.test site=c\n";
+    fs::write(shell.path("hosts.txt"), hosts).unwrap();
+    for towers in ["", "--towers 8"] {
+        let line = format!("deploy init hosts.txt --key signing.key {towers}");
+        shell.fails(&line, 1, "needs 4 sites, and there are 3");
+        assert!(!shell.path("signing.key").exists() && !shell.path("tallyfern-data").exists());
+    }
+    fs::write(shell.path("hosts.txt"), format!("{hosts}e.test site=e\n")).unwrap();
+    shell.fails("deploy init hosts.txt --key signing.key --towers 5", 1, "needs 5 sites");
+    shell.ok("deploy init hosts.txt --key signing.key");
+    for change in ["add-tower 0", "add-group --on a.test,b.test,c.test,e.test,d.test"] {
+        shell.fails(&format!("deploy {change} --key signing.key"), 1, "needs 5 sites");
+        assert_eq!(group_sizes(&shell), [4]);
+    }
+    shell.ok("deploy add-tower 0 --share-sites --key signing.key");
+    assert_eq!(group_sizes(&shell), [5]);
 }
 
 #[test]

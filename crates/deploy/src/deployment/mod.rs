@@ -141,6 +141,7 @@ impl Deployment {
         key_path: &Path,
         shape: Shape,
         hosting: Hosting,
+        sites: crate::Sites,
     ) -> anyhow::Result<Self> {
         hosting.check()?;
         preflight::check_is_usable(hosting.root.as_ref()).context("--root")?;
@@ -177,6 +178,7 @@ impl Deployment {
             "on three sites, a lone group of four towers would stop with the site that has two; \
              give --towers 5 or 8, or add a fourth site"
         );
+        state.check_sites(sites)?;
 
         key_file::write(key_path, seed)?;
         make_folder(dir)?;

@@ -9,7 +9,7 @@ use tallyfern_wire::{GroupId, TowerId};
 use super::{Deployment, State};
 use crate::roster::Change;
 use crate::shape::{MAX_TOWERS, check_count};
-use crate::spread::Spread;
+use crate::spread::{Sites, Spread};
 use crate::{GroupStep, Hosts, Node};
 
 impl State {
@@ -22,6 +22,22 @@ impl State {
         }
         Spread { hosts: self.hosting.hosts(), directory, groups }
     }
+
+    /// A rehearsal has one machine, whatever its sites are called.
+    pub(super) fn check_sites(&self, sites: Sites) -> anyhow::Result<()> {
+        let spread = self.spread();
+        match spread.doubled().filter(|_| sites == Sites::Apart && !self.hosting.is_rehearsal) {
+            None => Ok(()),
+            Some((group, site)) => anyhow::bail!(
+                "{site} would have two towers of {group}. While it is down, a relay and one other \
+                 tower could rob a payee. The group needs {} sites, and there are {}: add a host in \
+                 another site, which need only run towers. `--share-sites` accepts that risk, in \
+                 `init` and `add-tower`",
+                spread.groups[usize::from(group.0)].len().min(spread.hosts.site_count() + 1),
+                spread.hosts.site_count(),
+            ),
+        }
+    }
 }
 
 impl Deployment {
@@ -33,6 +49,7 @@ impl Deployment {
             wanted.is_empty() || (least..=MAX_GROUP_TOWERS).contains(&wanted.len()),
             "name {least} or {MAX_GROUP_TOWERS} hosts, or none"
         );
+        let sites = self.usual_sites();
         let (group, mut hosts) = (GroupId(self.directory().group_count()), Vec::new());
         for place in 0..wanted.len().max(least) {
             hosts.push(self.choose_for_tower(wanted.get(place), &hosts, group)?);
@@ -44,6 +61,7 @@ impl Deployment {
         if self.exposed_groups().contains(&group) {
             self.grow(group, None)?;
         }
+        self.state.check_sites(sites)?;
         self.save(Some(key)).map(|()| group)
     }
 
@@ -66,8 +84,10 @@ impl Deployment {
         &mut self,
         group: GroupId,
         wanted: Option<&String>,
+        sites: Option<Sites>,
         key: &SignKey,
     ) -> anyhow::Result<Vec<TowerId>> {
+        let sites = sites.unwrap_or_else(|| self.usual_sites());
         let size = self.shape().towers_of(group).count();
         ensure!(size > 0, "there is no {group}; `deploy add-group` adds one");
         self.check_staying(group)?;
@@ -79,6 +99,7 @@ impl Deployment {
         if size + 1 < MAX_GROUP_TOWERS && self.exposed_groups().contains(&group) {
             towers.push(self.grow(group, None)?);
         }
+        self.state.check_sites(sites)?;
         self.state.tower_changes += 1;
         self.save(Some(key)).map(|()| towers)
     }
@@ -107,7 +128,7 @@ impl Deployment {
         let mates = Vec::from_iter(mates.map(|it| self.host(it).to_owned()));
         let host = self.choose_for_tower(Some(wanted), &mates, group)?;
         ensure!(host != self.host(node), "{tower} is on {host} already");
-        let exposed = self.exposed_groups();
+        let (exposed, sites) = (self.exposed_groups(), self.usual_sites());
         // It starts empty, so its mates must have everything. One that has just moved does not.
         self.check_spare(node).await.with_context(|| format!("{tower} cannot be spared"))?;
         self.check_mates_have_moved(tower).await?;
@@ -115,6 +136,7 @@ impl Deployment {
         (at.public, at.host) = (Hosts::listen_on(&host, at.public.port()), Some(host));
         self.state.settle(node)?;
         self.check_no_more_are_exposed(&exposed)?;
+        self.state.check_sites(sites)?;
         self.state.tower_changes += 1;
         self.save(Some(key))
     }
@@ -144,8 +166,12 @@ impl Deployment {
 
     /// Whether some site has two towers of a group.
     pub fn has_doubled_site(&self) -> bool {
-        let Spread { hosts, groups, .. } = self.state.spread();
-        groups.iter().any(|towers| towers.len() > hosts.site_count())
+        self.state.spread().doubled().is_some()
+    }
+
+    /// A network that shares sites goes on so, and can still be grown and mended.
+    fn usual_sites(&self) -> Sites {
+        if self.has_doubled_site() { Sites::Shared } else { Sites::Apart }
     }
 
     fn exposed_groups(&self) -> Vec<GroupId> {

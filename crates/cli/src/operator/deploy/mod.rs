@@ -85,7 +85,8 @@ fn init(dir: &Path, wishes: &Init) -> anyhow::Result<()> {
     let replicas = wishes.wishes.replicas().unwrap_or_else(|| hosting.usual_replicas());
     let shape =
         Shape { towers, replicas, relay_funds: wishes.relay_funds, ..wishes.wishes.new_shape()? };
-    let deployment = Deployment::create(dir, &wishes.key.path, shape, hosting)?;
+    let sites = wishes.sharing.asked().unwrap_or(tallyfern_deploy::Sites::Apart);
+    let deployment = Deployment::create(dir, &wishes.key.path, shape, hosting, sites)?;
     for folder in [&wishes.key.path.with_file_name("."), dir] {
         tallyfern_wire::files::sync_path(folder)
             .with_context(|| format!("cannot sync {}", folder.display()))?;
@@ -268,9 +269,10 @@ fn change(deployment: &mut Deployment, options: &Options) -> anyhow::Result<Stri
                 deployment.shape().replicas_of(relay).map(|it| deployment.host(it)).collect();
             format!("Added {relay} on {}.", hosts.join(", "))
         }
-        Command::AddTower { group, on, key } => {
+        Command::AddTower { group, on, sharing, key } => {
             let key = deployment.signing_key(&key.path)?;
-            let towers = deployment.add_towers(GroupId(*group), on.as_ref(), &key)?;
+            let towers =
+                deployment.add_towers(GroupId(*group), on.as_ref(), sharing.asked(), &key)?;
             let placed = |&it| format!("{it} on {}", deployment.host(Node::Tower(it)));
             format!("Added {}.", Vec::from_iter(towers.iter().map(placed)).join(" and "))
         }

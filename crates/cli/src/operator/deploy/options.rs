@@ -169,6 +169,8 @@ pub enum Command {
         #[arg(long, value_name = "HOST")]
         on: Option<String>,
         #[command(flatten)]
+        sharing: Sharing,
+        #[command(flatten)]
         key: Key,
     },
     /// Add a group of towers: four, or five if four would depend on one site. No phone uses it until it is opened.
@@ -294,5 +296,21 @@ pub struct Init {
     #[arg(long, value_name = "AMOUNT", value_parser = arguments::amount_or_zero)]
     pub relay_funds: Option<Amount>,
     #[command(flatten)]
+    pub sharing: Sharing,
+    #[command(flatten)]
     pub wishes: Wishes,
+}
+
+#[derive(Args)]
+pub struct Sharing {
+    // Off, as it allows a theft. It saves a fourth site, so use it only if none can be had (journal 12002).
+    /// Let a site have two towers of a group. While that site is down, a relay and one other tower can rob a payee.
+    #[arg(long)]
+    share_sites: bool,
+}
+
+impl Sharing {
+    pub fn asked(&self) -> Option<tallyfern_deploy::Sites> {
+        self.share_sites.then_some(tallyfern_deploy::Sites::Shared)
+    }
 }
