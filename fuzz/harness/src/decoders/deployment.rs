@@ -34,7 +34,7 @@ static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
         Hosting { is_rehearsal: false, root: "/opt/net".into(), first_port: 7000, machines };
     let shape = Shape::from(&World { relays: 2, towers: 8, ..World::new(1) });
     let mut deployment =
-        Deployment::create(&folder, &key, shape, hosting, tallyfern_deploy::Sites::Apart).unwrap();
+        Deployment::create(&folder, &key, shape, hosting, tallyfern_deploy::Sites::Shared).unwrap();
     let signing = deployment.signing_key(&key).unwrap();
     deployment.step(RelayId(1), Stage::Draining, Some(&signing)).unwrap();
     let signed = format!("directory-{}.toml", deployment.directory().serial);
