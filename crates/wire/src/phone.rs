@@ -25,7 +25,9 @@ use crate::{
     ReleaseToken, RevocationHash, RevocationSecret, StateNumber, Tag, TowerId,
 };
 
-/// A wallet acts on these two reasons for `OpenRefused`.
+/// A wallet acts on these reasons for `OpenRefused`.
+pub const AWAIT_CLOSE: &str =
+    "the relay keeps payments for this phone, and has funds once its last channel has paid out";
 pub const NO_COVER: &str = "the relay could not deliver the payments that wait for this phone";
 pub const HAS_CHANNEL: &str = "this phone has a channel with the relay already";
 
@@ -240,7 +242,7 @@ pub enum ToRelay {
     Kept(Preimage),
     /// Wrapped. For a group of towers.
     Docket(Box<Docket>),
-    /// Wrapped, ahead of a `Together` whose goods only a lost phone may have given.
+    /// Wrapped, ahead of a `Together` for a sale that only a lost phone may have accepted.
     OfLostPhone,
 }
 

@@ -132,9 +132,9 @@ handler! {
 handler! {
     claim_letters: ClaimLettersHandler;
     changes gauges, liquidity, mail, pace, peers, sessions;
-    lends closes, payments, receipts;
-    reads chain, channels, forwardings, loans, members, notes, recent, releases, rollback, utxos;
-    calls keep_mailbox, limits, room;
+    lends closes, loans, payments, receipts;
+    reads chain, channels, forwardings, members, notes, recent, releases, rollback, utxos;
+    calls keep_cover, keep_mailbox, limits, room;
 }
 
 handler! {
@@ -307,7 +307,7 @@ handler! {
     changes liquidity, loans, sunset, utxos;
     lends channels, closes, peers, sessions;
     reads chain, mail, members, payments, recent;
-    calls close_channel, position;
+    calls budget, close_channel, position;
 }
 
 handler! {

@@ -60,8 +60,8 @@ pub(crate) struct Cover {
     pub later_letters: u64,
     /// Kept for the channels of payees that have none.
     pub for_openings: Amount,
-    /// For letters that came with no draw when too little was free, and for payees that lack a
-    /// channel or have lost their room. Nobody was promised it, and nobody else is.
+    /// For letters that came with no draw when too little was free, for payees that lack a
+    /// channel or have lost their room, and for floats that have lent. Nobody was promised it, and nobody else is.
     pub wanted: Amount,
     /// With a channel. One top-up serves all that wait for one of them.
     pub phones: u64,

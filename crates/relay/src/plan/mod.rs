@@ -46,6 +46,8 @@ pub(crate) struct Position {
     /// The relay has lately lacked funds.
     pub was_short: bool,
     pub cover: Cover,
+    /// A lost phone's float waits for the coins that a sale has taken.
+    pub has_lent_float: bool,
     /// What top-ups have lately lacked, largest first.
     pub top_ups: Vec<Wait>,
     pub peers: BTreeMap<RelayId, Peer>,
@@ -293,7 +295,9 @@ impl Plan {
         let is_idle = trunk.spare >= trunk.cap.max(2 * expected).max(SMALL.balance);
         // A cap is the peer's to use, so it is taken back only for payments that are saved here.
         let has_large_cap = trunk.own >= 2 * cost(peer.successor(trunk)) + SMALL.balance;
-        (is_idle && self.is_short()) || (has_large_cap && self.has_shortfall())
+        let has_floats_coins = self.position.has_lent_float && trunk.gained > 0 && !trunk.has_locks;
+        (is_idle && self.is_short())
+            || (has_large_cap && (self.has_shortfall() || has_floats_coins))
     }
 
     /// The trunks that must give their money to what is urgent. Those that are missed least go first.

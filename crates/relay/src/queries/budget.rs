@@ -7,6 +7,7 @@ use super::room::drawn_room;
 use crate::borrows::BudgetQuery;
 use crate::parts::liquidity::{EXTRA_PART, MIN_TOP_UP};
 use crate::parts::loans::Headroom;
+use crate::parts::mail::Mail;
 use crate::timing::IDLE_WAIT_BLOCKS;
 use crate::upgrade::is_outdated;
 
@@ -19,6 +20,8 @@ const LEAST_BOUND: Amount = 100_000;
 const MOST_IDLE_CLOSES: u32 = 4;
 /// In a day. Each further one needs twice as much used or waiting as the last, from the least top-up on.
 const MOST_LATE_SPLICES: u32 = 3;
+/// For a close's payout, a new channel, a top-up and a claim.
+const REOPENING_BLOCKS: Height = 15;
 
 impl BudgetQuery<'_> {
     pub fn headroom(&self) -> Headroom {
@@ -83,6 +86,40 @@ impl BudgetQuery<'_> {
         } else {
             Ok(())
         }
+    }
+
+    /// Whether a phone that gets no channel now should wait for its last one to pay out, and not move.
+    /// A float stays behind, and a payment of the relay's own phones has no coins for a trunk.
+    pub fn is_safer_here(&self, phone: PhoneId) -> bool {
+        let closes = self.channels.paying_out(phone, self.recent);
+        let published = closes.filter(|it| self.channels.is_under_way(it)).map(|tag| {
+            let spend = self.channels.close(&tag).and_then(|it| it.spends().first());
+            spend.map_or(self.chain.height(), |it| it.height)
+        });
+        let Some(published) = published.min() else { return false };
+        let waiting = self.mail.of(phone).filter(|it| it.is_waiting());
+        let lasting = waiting
+            .filter(|it| it.origin == self.settings.id && self.outlasts_close(it, published));
+        let own = lasting.map(|it| it.letter.face.amount).fold(0, Amount::saturating_add);
+        let lacks_trunk = |relay| {
+            let [before, after] = [0, own].map(|it| self.position().outflow(relay, it).cost());
+            after > before
+        };
+        let stranded = if self.settings.other_relays().any(lacks_trunk) { own } else { 0 };
+        let floats: Amount = self.mail.floats().of_trader(phone).map(|it| it.left + it.lent).sum();
+        stranded.saturating_add(floats) > self.lapsing_in_close(phone, published)
+    }
+
+    /// The phone's letters that pass their cutoffs before a close of this height gives its room back.
+    pub fn lapsing_in_close(&self, phone: PhoneId, published: Height) -> Amount {
+        let waiting = self.mail.of(phone).filter(|it| it.is_waiting());
+        let lapsing = waiting.filter(|it| !self.outlasts_close(it, published));
+        lapsing.map(|it| it.letter.face.amount).fold(0, Amount::saturating_add)
+    }
+
+    fn outlasts_close(&self, mail: &Mail, published: Height) -> bool {
+        let back = published + Height::from(self.settings.directory.penalty_window);
+        self.settings.margins().cutoff(mail.letter.face.expiry) > back + REOPENING_BLOCKS
     }
 
     /// Whether the relay would pay for another splice of `old`. One that is under way must be ended.

@@ -10,8 +10,8 @@ use super::Relay;
 impl Relay {
     pub(super) fn on_float_asked(&mut self, connection: ConnectionId, wanted: Amount) {
         let phone = self.parts.sessions[&connection].phone();
-        let trader = (phone, self.parts.members.restores_of(&phone));
-        let answer = self.parts.keep_cover().on_float_asked(trader, wanted);
+        let till = (phone, self.parts.members.restores_of(&phone));
+        let answer = self.parts.keep_cover().on_float_asked(till, wanted);
         self.parts.sessions[&connection].tell(&answer);
     }
 
@@ -22,11 +22,11 @@ impl Relay {
         name @ (_, goods): (Extent, Goods),
     ) -> Result<(), Violation> {
         let session = &mut self.parts.sessions[&connection];
-        let (phone, is_lost) = (session.phone(), session.replace_names_lost_sale(false));
-        session.on_sale_named(notes.clone(), name, &self.parts.mail)?;
-        if goods == Goods::Given {
-            let trader = (phone, self.parts.members.restores_of(&phone));
-            self.parts.keep_cover().cover_sale(trader, &notes, is_lost);
+        let (phone, is_guess) = (session.phone(), session.replace_names_lost_sale(false));
+        session.on_sale_named(notes.clone(), name, is_guess, &self.parts.mail)?;
+        if goods == Goods::Given && !is_guess {
+            let till = (phone, self.parts.members.restores_of(&phone));
+            notes.chunks(1).for_each(|note| self.parts.keep_cover().cover_notes(till, note, true));
         }
         Ok(())
     }

@@ -78,6 +78,10 @@ where
         self.records.range(keys).next().map(|(key, _)| *key)
     }
 
+    pub fn entries(&self, keys: impl std::ops::RangeBounds<K>) -> impl Iterator<Item = (&K, &V)> {
+        self.records.range(keys)
+    }
+
     pub fn range(&self, keys: impl std::ops::RangeBounds<K>) -> impl Iterator<Item = &V> {
         self.records.range(keys).map(|(_, record)| record)
     }

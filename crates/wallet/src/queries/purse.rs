@@ -133,7 +133,9 @@ impl<'a> PurseQuery<'a> {
 
     pub fn float_need(&self) -> FloatNeed {
         let left = self.till.float_in(self.channels.home.as_ref()).map_or(0, |it| it.left);
-        FloatNeed { cap: self.till.cap, awaited: self.accepted.awaited(self.incoming, false), left }
+        let is_parting = self.link.session().is_some_and(|it| it.inquiries.is_parting());
+        let cap = if is_parting { 0 } else { self.till.cap };
+        FloatNeed { cap, awaited: self.accepted.awaited(self.incoming, false), left }
     }
 
     /// `None` if the float is as the cap calls for, or this session has had the relay's answer.

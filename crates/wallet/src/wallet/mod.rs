@@ -164,7 +164,6 @@ impl Wallet {
         self.parts.renew_order().renew_lapsed_orders();
         self.parts.purse().fill_purses();
         self.parts.purse().ask_about_notes();
-        self.parts.purse().ask_for_float();
         self.parts.offer_payment().offer_payments();
         self.parts.presign_update().presign();
 
@@ -174,6 +173,8 @@ impl Wallet {
         self.parts.announce_move().announce_move();
         self.parts.leave_wake_token().leave_wake_token();
         self.parts.get_ticket().ask_for_promises();
+        self.parts.move_funds().weigh_parting();
+        self.parts.purse().ask_for_float();
         self.parts.move_funds().ask_to_leave();
         self.parts.ask_outcomes().ask_for_news();
 

@@ -127,6 +127,17 @@ impl Wallet {
 
     /// Whether no payment, update, tower record, opening, splice or close is unfinished.
     pub fn is_settled(&self) -> bool {
+        // An order that is called off shows as queued until towers have its page.
+        let awaits_page = self.parts.ownership.check_writer().is_ok()
+            && self
+                .parts
+                .outgoing
+                .cancelling(true)
+                .any(|it| self.parts.channels.is_own_cancel(it.1));
+        self.has_nothing_open() && !awaits_page
+    }
+
+    pub(super) fn has_nothing_open(&self) -> bool {
         if self.parts.ownership.is_inert() {
             return true;
         }

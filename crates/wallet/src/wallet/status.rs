@@ -277,7 +277,7 @@ impl Wallet {
             matches!(self.parts.standing().status(), Status::Closed | Status::NoChannel)
                 && self.parts.directory.status(self.parts.relays.relay()).has_ended();
         let is_all_done = !self.has_unshown_letters() && !self.parts.backups().has_pages_to_store();
-        (self.is_synced() && is_all_done) || (is_cut_off && self.is_settled())
+        (self.is_synced() && is_all_done) || (is_cut_off && self.has_nothing_open())
     }
 
     pub fn holdings(&self) -> Holdings {

@@ -7,10 +7,10 @@ use tallyfern_wire::chain::DUST_LIMIT;
 use tallyfern_wire::channel::{ChannelKind, Contribution, MAX_RETURNED_COINS, Open, SPLICE_FEE};
 use tallyfern_wire::directory::RelayStatus;
 use tallyfern_wire::pass::Barrier;
-use tallyfern_wire::phone::{HAS_CHANNEL, ToPhone};
+use tallyfern_wire::phone::{AWAIT_CLOSE, HAS_CHANNEL, ToPhone};
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::upgrade::Dropped;
-use tallyfern_wire::{Amount, ConnectionId, Tag};
+use tallyfern_wire::{Amount, ConnectionId, PhoneId, Tag};
 
 use crate::borrows::OpenChannelHandler;
 use crate::parts::channels::{Offered, Party, drop_offered};
@@ -135,16 +135,20 @@ impl OpenChannelHandler<'_> {
         self.budget().check_opening(phone)?;
         let guest_coins = guest.coins.len().min(MAX_FUNDING_COINS);
         let cost = host_cost(kind, 0, guest_coins + 1);
-        let room =
-            self.stake_coins().opening_room(phone, (room, guest.balance), cost).ok_or(NO_FUNDS)?;
+        let room = self.stake_coins().opening_room(phone, (room, guest.balance), cost);
+        let room = room.ok_or_else(|| self.lack_of_funds_for(phone))?;
         let stake = self
             .stake_coins()
             .stake(room, None, |coins| host_cost(kind, room, coins + guest_coins));
         let basis =
             Basis { kind, penalty_window: self.settings.directory.penalty_window, splice: None };
-        let stake = stake.ok_or(NO_FUNDS)?;
+        let stake = stake.ok_or_else(|| self.lack_of_funds_for(phone))?;
         let drafted = Draft::accept(basis, stake.clone(), guest);
         drafted.inspect_err(|_| self.utxos.release_stake(&stake)).map_err(|error| error.to_string())
+    }
+
+    fn lack_of_funds_for(&self, phone: PhoneId) -> &'static str {
+        if self.budget().is_safer_here(phone) { AWAIT_CLOSE } else { NO_FUNDS }
     }
 
     fn draft_splice(

@@ -38,7 +38,7 @@ impl StakeCoinsHandler<'_> {
                 .all(|tag| self.channels.is_under_way(&tag));
         let most_lent = if returns { MOST_LENT_AGAIN } else { MOST_LENT };
         // Such a phone may take the slack too, and none takes what is set aside for others.
-        let is_owed_one = assured.is_some() || returns || self.mail.has_any_for(&phone);
+        let is_owed_one = assured.is_some() || returns || self.mail.has_promised(phone);
         let most = match is_owed_one {
             true => self.budget().headroom().unpromised(self.loans.total()),
             false => self.budget().free_funds(),

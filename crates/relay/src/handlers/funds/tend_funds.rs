@@ -63,7 +63,10 @@ impl TendFundsHandler<'_> {
                 && (!is_used || self.liquidity.is_short(height)))
                 || (!is_in_touch && self.mail.waiting_for(phone) < top_up.unclaimed / 2);
             let room = room.saturating_sub(top_up.had).min(top_up.most_room());
-            is_stale.then_some((Reverse(room), tag, phone))
+            // The close would lock the room that those letters count on.
+            let is_needed =
+                || self.budget().lapsing_in_close(phone, height) >= top_up.unclaimed / 2;
+            (is_stale && !is_needed()).then_some((Reverse(room), tag, phone))
         });
         let mut stale = Vec::from_iter(stale.filter(|(room, ..)| room.0 >= MIN_TAKE_BACK));
         stale.sort_unstable();

@@ -1,5 +1,8 @@
 //! The coins that are set aside for each trader's open notes. No relay knows of such a sale until it
 //! has been made, so her own promises a sum ahead, and she accepts no more.
+//!
+//! A float belongs to the phone that asked for it, and only that phone makes it smaller. So a lost
+//! phone's float stays until it runs out, whatever the next phone does.
 
 use std::collections::BTreeSet;
 
@@ -12,6 +15,9 @@ use tallyfern_wire::{Amount, Height, PhoneId};
 use crate::plan::Size;
 use crate::store::{LoadError, Prefix, Table, stored};
 
+/// A trader, and the generation of one of her phones.
+pub(crate) type Till = (PhoneId, u64);
+
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Float {
     /// What no letter has taken yet.
@@ -20,66 +26,57 @@ pub(crate) struct Float {
     pub largest: Amount,
     /// She accepts no note that expires later.
     pub until: Height,
-    /// That of the phone which `left` is for.
-    generation: u64,
-    /// For what her lost phones may have accepted, and the last expiry of that.
-    of_lost_phones: (Amount, Height),
+    /// Taken on the word of a later phone, which may have guessed wrong. So it is made good.
+    pub lent: Amount,
 }
 
 impl Float {
-    /// As it stands for a phone of this `generation`, at `height`.
-    pub fn seen_by(mut self, generation: u64, height: Height) -> Self {
-        if self.generation != generation {
-            self.of_lost_phones = (self.total(), self.until);
-            (self.left, self.generation) = (0, generation);
-        }
-        if self.of_lost_phones.1 < height {
-            self.of_lost_phones = (0, 0);
-        }
-        self
-    }
-
-    pub fn total(self) -> Amount {
-        self.left + self.of_lost_phones.0
-    }
-
     /// With `left` for a trader that wants at most `wanted`.
     pub fn granted(self, left: Amount, wanted: Amount, until: Height) -> Self {
-        let most = if self.of_lost_phones.0 > 0 { self.largest.max(wanted) } else { wanted };
         let (left, until) = (left.min(wanted), until.max(self.until));
-        Self { left, largest: self.largest.max(left).min(most), until, ..self }
+        Self { left, largest: self.largest.max(left).min(wanted), until, ..self }
     }
 
-    /// A phone that was handed over has accepted sales against the float of the last.
-    pub fn without_note(mut self, amount: Amount, is_lost_phones: bool) -> Option<Self> {
-        let own = if is_lost_phones { 0 } else { amount.min(self.left) };
-        self.of_lost_phones.0 = self.of_lost_phones.0.checked_sub(amount - own)?;
-        Some(Self { left: self.left - own, ..self })
+    pub fn made_good(self, part: Amount) -> Self {
+        Self { left: self.left + part, lent: self.lent - part, ..self }
     }
 }
 
 pub(crate) struct Floats {
-    table: Table<PhoneId, Float>,
+    table: Table<Till, Float>,
     sum: Amount,
-    by_size: BTreeSet<(Amount, PhoneId)>,
-    by_end: BTreeSet<(Height, PhoneId)>,
+    lent: Amount,
+    lenders: BTreeSet<Till>,
+    by_size: BTreeSet<(Amount, Till)>,
+    by_end: BTreeSet<(Height, Till)>,
 }
 
 stored!(Floats: table);
 
 impl Floats {
     pub fn load(state: &StateView) -> Result<Self, LoadError> {
-        let table = Table::<PhoneId, Float>::load(state, Prefix::Floats)?;
+        let table = Table::<Till, Float>::load(state, Prefix::Floats)?;
         Ok(Self {
-            sum: table.range(..).map(|it| it.total()).sum(),
-            by_size: table.iter().map(|(&phone, it)| (it.largest, phone)).collect(),
-            by_end: table.iter().map(|(&phone, it)| (it.until, phone)).collect(),
+            sum: table.range(..).map(|it| it.left).sum(),
+            lent: table.range(..).map(|it| it.lent).sum(),
+            lenders: table.iter().filter(|(_, it)| it.lent > 0).map(|(&till, _)| till).collect(),
+            by_size: table.iter().map(|(&till, it)| (it.largest, till)).collect(),
+            by_end: table.iter().map(|(&till, it)| (it.until, till)).collect(),
             table,
         })
     }
 
-    pub fn of(&self, phone: PhoneId) -> Float {
-        self.table.get(&phone).copied().unwrap_or_default()
+    pub fn of(&self, till: Till) -> Float {
+        self.table.get(&till).copied().unwrap_or_default()
+    }
+
+    /// Those of all her phones.
+    pub fn of_trader(&self, trader: PhoneId) -> impl Iterator<Item = &Float> {
+        self.table.range((trader, 0)..=(trader, u64::MAX))
+    }
+
+    pub fn has_any_for(&self, trader: PhoneId) -> bool {
+        self.of_trader(trader).next().is_some()
     }
 
     /// Their notes may come from any peer, so all count as one more.
@@ -88,32 +85,68 @@ impl Floats {
         Credit { sum: self.sum, count: self.table.len() as u64, largest }
     }
 
+    pub fn lent(&self) -> Amount {
+        self.lent
+    }
+
+    pub fn first_lender(&self) -> Option<Till> {
+        self.lenders.first().copied()
+    }
+
     /// What a withdrawal must leave coins for.
     pub fn duty(&self) -> Option<Tally> {
-        (self.sum > 0).then_some(Tally { count: self.table.len() as u64, amount: self.sum })
+        let amount = self.sum + self.lent;
+        (amount > 0).then_some(Tally { count: self.table.len() as u64, amount })
     }
 
-    pub fn set(&mut self, phone: PhoneId, float: Float) {
-        if self.of(phone) == float {
+    /// Takes all of `amount` or none of it. For a sale that the `till` has accepted itself, its own
+    /// float goes first. If it was handed over, it may have accepted that against an earlier one.
+    pub fn take(
+        &mut self,
+        till @ (trader, generation): Till,
+        amount: Amount,
+        is_own: bool,
+    ) -> bool {
+        let own = self.of(till);
+        let from_own = if is_own { amount.min(own.left) } else { 0 };
+        let earlier = self.table.entries((trader, 0)..(trader, generation));
+        let earlier = Vec::from_iter(earlier.map(|(&till, &float)| (till, float)));
+        let mut rest = amount - from_own;
+        if earlier.iter().map(|(_, it)| it.left).sum::<Amount>() < rest {
+            return false;
+        }
+        self.set(till, Float { left: own.left - from_own, ..own });
+        for (till, float) in earlier {
+            let part = rest.min(float.left);
+            self.set(till, Float { left: float.left - part, lent: float.lent + part, ..float });
+            rest -= part;
+        }
+        true
+    }
+
+    pub fn set(&mut self, till: Till, float: Float) {
+        if self.of(till) == float {
             return;
         }
-        if let Some(old) = self.table.remove(&phone) {
-            self.sum -= old.total();
-            self.by_size.remove(&(old.largest, phone));
-            self.by_end.remove(&(old.until, phone));
+        if let Some(old) = self.table.remove(&till) {
+            (self.sum, self.lent) = (self.sum - old.left, self.lent - old.lent);
+            self.lenders.remove(&till);
+            self.by_size.remove(&(old.largest, till));
+            self.by_end.remove(&(old.until, till));
         }
         if float.largest > 0 {
-            self.sum += float.total();
-            self.by_size.insert((float.largest, phone));
-            self.by_end.insert((float.until, phone));
-            self.table.insert(phone, float);
+            (self.sum, self.lent) = (self.sum + float.left, self.lent + float.lent);
+            self.lenders.extend((float.lent > 0).then_some(till));
+            self.by_size.insert((float.largest, till));
+            self.by_end.insert((float.until, till));
+            self.table.insert(till, float);
         }
     }
 
-    /// Once a block. Every note that they were for has expired.
-    pub fn forget_ended(&mut self, height: Height) {
-        while let Some(&(_, phone)) = self.by_end.first().filter(|it| it.0 < height) {
-            self.set(phone, Float::default());
-        }
+    /// Forgets a float whose notes have all expired, and gives its trader.
+    pub fn take_ended(&mut self, height: Height) -> Option<PhoneId> {
+        let &(_, till) = self.by_end.first().filter(|it| it.0 < height)?;
+        self.set(till, Float::default());
+        Some(till.0)
     }
 }

@@ -21,7 +21,7 @@ use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RelayId, Tag};
 
-pub(crate) use self::floats::{Float, Floats};
+pub(crate) use self::floats::{Floats, Till};
 pub(crate) use self::grants::Grants;
 pub(crate) use self::index::summand;
 use self::index::{MailIndex, filed_face};
@@ -303,7 +303,7 @@ impl Mailboxes {
         self.index.set(&mail, false);
         mail.preimage.is_none().then(|| self.totals.set(&mail, false));
         mail.is_waiting().then(|| self.places.on_letter_gone(&mail));
-        (!self.has_any_for(&mail.payee)).then(|| self.places.on_mailbox_empty(mail.payee));
+        self.forget_needless_opening(mail.payee);
         Some(mail)
     }
 

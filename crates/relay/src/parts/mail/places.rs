@@ -168,10 +168,6 @@ impl Places {
             });
         }
     }
-
-    pub(super) fn on_mailbox_empty(&mut self, payee: PhoneId) {
-        self.change(payee, |it| it.opening = Opening::Needless);
-    }
 }
 
 impl Place {
@@ -190,6 +186,17 @@ impl Mailboxes {
         &mut self.places
     }
 
+    /// Whether the payee has letters, or may have accepted a sale.
+    pub fn has_promised(&self, payee: PhoneId) -> bool {
+        self.has_any_for(&payee) || self.floats.has_any_for(payee)
+    }
+
+    pub fn forget_needless_opening(&mut self, payee: PhoneId) {
+        if !self.has_promised(payee) {
+            self.places.change(payee, |it| it.opening = Opening::Needless);
+        }
+    }
+
     /// Counts a payee's room for the letters that wait. The relay covers all letters of its `own` phones.
     pub fn place(&mut self, payee: PhoneId, lodging: Lodging, own: RelayId) {
         let of_0_9 = self.of(payee).filter(|it| it.origin == own && !it.is_covered());
@@ -197,7 +204,7 @@ impl Mailboxes {
         let covered = self.of(payee).filter(|it| it.is_waiting() && it.is_covered());
         let amounts = covered.map(|it| summand(it.letter.face));
         let owed = amounts.fold(self.places.earmarked_for(payee), Amount::saturating_add);
-        let needs_opening = lodging.needs_opening && self.has_any_for(&payee);
+        let needs_opening = lodging.needs_opening && self.has_promised(payee);
         self.places.change(payee, |it| {
             let room = lodging.room.min(owed);
             // New room first replaces the coins that were set aside for her, as those have paid for it.

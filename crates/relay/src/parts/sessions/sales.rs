@@ -15,6 +15,8 @@ pub(crate) struct Sale {
     notes: Vec<Face>,
     extent: Extent,
     goods: Goods,
+    /// A lost phone may have accepted it.
+    is_guess: bool,
 }
 
 impl Sale {
@@ -26,8 +28,14 @@ impl Sale {
         self.notes.iter().map(|it| it.amount).fold(0, Amount::saturating_add)
     }
 
-    pub fn is_accepted(&self) -> bool {
-        self.goods == Goods::Given
+    /// A guess counts only if coins are set aside for it, as its payee accepts no other sale.
+    pub fn is_accepted(&self, mail: Mailbox) -> bool {
+        self.goods == Goods::Given && !self.is_uncovered_guess(mail)
+    }
+
+    fn is_uncovered_guess(&self, mail: Mailbox) -> bool {
+        let lacks_coins = |it: &Face| mail.get(&it.hash).is_some_and(|it| !it.is_covered());
+        self.is_guess && self.notes.iter().any(lacks_coins)
     }
 
     pub fn is_lacking(&self) -> bool {
@@ -43,7 +51,7 @@ pub(super) struct Sales {
 }
 
 impl Sales {
-    pub fn name(&mut self, mut notes: Vec<Face>, extent: Extent, goods: Goods) {
+    pub fn name(&mut self, mut notes: Vec<Face>, (extent, goods): (Extent, Goods), is_guess: bool) {
         notes.iter().for_each(|it| self.forget(&it.hash));
         let Some(&first) = notes.first() else { return };
         let number = self.by_number.last_key_value().map_or(0, |(last, _)| last + 1);
@@ -51,7 +59,7 @@ impl Sales {
             (extent == Extent::Lacking || it.expiry == first.expiry)
                 && self.numbers.insert(it.hash, number).is_none()
         });
-        self.by_number.insert(number, Sale { notes, extent, goods });
+        self.by_number.insert(number, Sale { notes, extent, goods, is_guess });
     }
 
     pub fn of(&self, hash: &PaymentHash) -> Option<&Sale> {
@@ -82,7 +90,7 @@ impl Letters {
     }
 
     pub fn keep_together(&mut self, notes: Vec<Face>) {
-        self.sales.name(notes, Extent::Whole, Goods::Kept);
+        self.sales.name(notes, (Extent::Whole, Goods::Kept), false);
     }
 
     pub fn notes(&self) -> Vec<Face> {
@@ -135,6 +143,14 @@ impl Letters {
         let waits =
             |it: &&Sale| !self.is_moving(it, now_ms) || may_grow(it) || self.has_unshown(it, mail);
         self.sales().filter(waits).flat_map(|it| &it.notes).map(|it| it.hash).collect()
+    }
+
+    /// Those that a lost phone may have accepted, that can grow no more, and that lack coins.
+    pub fn uncovered_guesses(&self, mail: Mailbox, now_ms: u64) -> Vec<Vec<PaymentHash>> {
+        let waiting = std::cell::LazyCell::new(|| self.waiting_notes(mail, now_ms));
+        let sales = self.sales().filter(|it| it.is_uncovered_guess(mail));
+        let whole = sales.filter(|it| !waiting.contains(&it.notes[0].hash));
+        whole.map(|sale| sale.notes.iter().map(|it| it.hash).collect()).collect()
     }
 
     /// Those that are ready to be released, and have a note that has yet to pass its payee's limits.

@@ -48,7 +48,7 @@ impl PositionQuery<'_> {
             let most = Cover { whole: cover.firm, ..cover }.quota_left(inflow);
             cover.wanted += most.min(with_all.firm().amount - inflow.firm().amount);
         }
-        cover.wanted += places.lost() + cover.for_more_openings(wanted);
+        cover.wanted += places.lost() + self.mail.floats().lent() + cover.for_more_openings(wanted);
         cover
     }
 

@@ -24,6 +24,7 @@ impl PositionQuery<'_> {
             largest: Size { balance: settings.trunk_balance, cap: settings.in_flight_cap() },
             was_short: liquidity.is_short(height),
             cover: self.cover(),
+            has_lent_float: self.mail.floats().lent() > 0,
             top_ups: liquidity.blocked_top_ups(height),
             peers: settings.other_relays().map(|relay| (relay, self.peer(relay))).collect(),
         })

@@ -3,6 +3,7 @@
 mod credit;
 mod failovers;
 mod floats;
+mod lost_floats;
 mod mailboxes;
 mod misjudged;
 mod payees;

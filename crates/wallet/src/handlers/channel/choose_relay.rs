@@ -1,9 +1,10 @@
 //! Which relay is asked for the next channel, and when the wallet gives up on it.
 
-use tallyfern_wire::RelayId;
 use tallyfern_wire::credit::Credit;
+use tallyfern_wire::deadlines::SETTLE_BLOCKS;
 use tallyfern_wire::pass::Barrier;
-use tallyfern_wire::phone::{HAS_CHANNEL, NO_COVER};
+use tallyfern_wire::phone::{AWAIT_CLOSE, HAS_CHANNEL, NO_COVER};
+use tallyfern_wire::{Height, RelayId};
 
 use crate::borrows::ChooseRelayHandler;
 use crate::io::Event;
@@ -81,6 +82,10 @@ impl ChooseRelayHandler<'_> {
             (!is_the_last).then(|| self.shun_for(SHORT_SHUN_MS));
             return true;
         }
+        if !is_splice && reason == AWAIT_CLOSE && self.is_last_close_young() {
+            self.restart_patience();
+            return true;
+        }
         let is_early = refusals < FIRST_REFUSALS;
         if is_splice || (is_early && self.funds.opening.is_some()) {
             return true;
@@ -95,6 +100,15 @@ impl ChooseRelayHandler<'_> {
             self.restart_patience();
         }
         true
+    }
+
+    /// Whether the relay's side of the last close may still be locked. No relay's word keeps the wallet longer.
+    fn is_last_close_young(&self) -> bool {
+        let last = self.channels.ended.last().filter(|it| it.ticket.relay == self.relays.relay);
+        let ending = last.and_then(|it| it.report()?.ending);
+        // Its split and its payout each wait for a window.
+        let most = 2 * (Height::from(self.directory.penalty_window) + SETTLE_BLOCKS);
+        ending.zip(self.chain.covered_tip()).is_some_and(|(it, tip)| tip <= it.height + most)
     }
 
     /// Moves away from a relay that has cheated, takes no more channels, or does not give one.

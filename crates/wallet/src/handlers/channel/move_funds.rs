@@ -146,28 +146,42 @@ impl MoveFundsHandler<'_> {
         self.link.say(&ToRelay::Switch(tag));
     }
 
+    /// Call it before the till asks for its float, as a wallet that parts gives that back.
+    pub fn weigh_parting(&mut self) {
+        let is_parting = self.is_ready_to_part();
+        self.link.session_mut().into_iter().for_each(|it| it.inquiries.set_parting(is_parting));
+    }
+
     pub fn ask_to_leave(&mut self) {
-        let (Some(payout), Some(session)) =
+        let is_due = self
+            .link
+            .session()
+            .is_some_and(|it| it.inquiries.is_parting() && !it.float.is_unanswered());
+        let Some(payout) = self.money().farewell_payout().filter(|_| is_due) else { return };
+        let number = self.channels.usable_home().expect("it trades").channel.state().number;
+        if self.link.talk().inquiries.ask_to_leave(number) {
+            self.link.say(&ToRelay::Leave(payout));
+        }
+    }
+
+    fn is_ready_to_part(&self) -> bool {
+        let (Some(_), Some(session)) =
             (self.money().farewell_payout(), self.conversation().trading_session())
         else {
-            return;
+            return false;
         };
         let home = self.channels.usable_home().expect("it trades");
-        let number = home.channel.state().number;
         // A payer that goes on paying may never be without a hold.
         let leaves_holds = session.offers.has_added_hold()
             && session.promises.awaited_until_ms().is_none()
             && self.funds.wish.is_none()
             && self.incoming.iter().all(|got| got.line != home.line)
             && self.outgoing.iter().all(|sent| sent.line != home.line || is_only_held(sent));
-        let is_idle = home.channel.is_at_rest()
+        home.channel.is_at_rest()
             && session.inbox.is_empty()
             && (leaves_holds || !self.money().has_payments(home.line))
             // A ticket is sure only at the relay that has pinned its letter (R29).
-            && self.accepted.is_empty();
-        if is_idle && self.link.talk().inquiries.ask_to_leave(number) {
-            self.link.say(&ToRelay::Leave(payout));
-        }
+            && self.accepted.is_empty()
     }
 
     pub fn on_farewell(&mut self, payout: VerifyKey, host: Signature) -> Result<(), Violation> {

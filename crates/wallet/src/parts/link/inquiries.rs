@@ -10,6 +10,8 @@ use crate::records::home::Line;
 
 #[derive(Default)]
 pub(crate) struct Inquiries {
+    /// The channel has nothing left to do before a friendly close.
+    is_parting: bool,
     asked_to_leave: Option<StateNumber>,
     next_for_news_ms: u64,
     asked_letters: BTreeSet<(Line, PaymentHash)>,
@@ -22,6 +24,14 @@ pub(crate) struct Inquiries {
 }
 
 impl Inquiries {
+    pub fn is_parting(&self) -> bool {
+        self.is_parting
+    }
+
+    pub fn set_parting(&mut self, is_parting: bool) {
+        self.is_parting = is_parting;
+    }
+
     /// Tells whether this is the first time in that state.
     pub fn ask_to_leave(&mut self, state: StateNumber) -> bool {
         self.asked_to_leave.replace(state) != Some(state)

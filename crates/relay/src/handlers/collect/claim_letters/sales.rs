@@ -19,9 +19,11 @@ const CREDITS_IN_SPARE: Amount = 3;
 
 impl ClaimLettersHandler<'_> {
     pub(super) fn tend_sales(&mut self, connection: ConnectionId) {
+        self.cover_lost_phones_sales(connection);
         let letters = self.sessions[&connection].letters();
+        let mail = self.mail.mailbox(self.sessions[&connection].phone());
         let too_large =
-            letters.sales().filter(|it| it.is_accepted() && self.is_too_large(connection, it));
+            letters.sales().filter(|it| it.is_accepted(mail) && self.is_too_large(connection, it));
         for face in Vec::from_iter(too_large.flat_map(Sale::notes).copied()) {
             self.sessions[&connection].letters_mut().take_out_of_sale(&face.hash);
         }
@@ -30,6 +32,18 @@ impl ClaimLettersHandler<'_> {
         let stalled = letters.sales().filter(|it| !letters.is_moving(it, self.context.now_ms));
         let locked = stalled.flat_map(Sale::notes).copied().filter(|&it| letters.is_ready(it));
         Vec::from_iter(locked).into_iter().for_each(|face| self.unlock_note(connection, face));
+    }
+
+    /// Each takes that phone's float whole, or else that phone has not accepted it.
+    fn cover_lost_phones_sales(&mut self, connection: ConnectionId) {
+        let session = &self.sessions[&connection];
+        let (phone, now_ms) = (session.phone(), self.context.now_ms);
+        if self.mail.floats().has_any_for(phone) {
+            let till = (phone, self.members.restores_of(&phone));
+            for notes in session.letters().uncovered_guesses(self.mail.mailbox(phone), now_ms) {
+                self.keep_cover().cover_notes(till, &notes, false);
+            }
+        }
     }
 
     /// An earlier session's draft had only whole sales, so its notes can go into the greeting's as
@@ -88,8 +102,9 @@ impl ClaimLettersHandler<'_> {
             origin != self.settings.id
                 && (on_trunk > self.settings.most_on_trunk() || stake(on_trunk, 0) > funds)
         };
-        let is_promised = amount <= self.mail.floats().of(session.phone()).largest
-            || on_trunk <= self.mail.grants().of(origin).drawn().largest;
+        let is_promised =
+            self.mail.floats().of_trader(session.phone()).any(|it| amount <= it.largest)
+                || on_trunk <= self.mail.grants().of(origin).drawn().largest;
         let spare = if is_promised { Amount::MAX } else { self.room().spare_for_a_sale() };
         if amount > room {
             return amount > self.settings.max_room || exceeds(spare / TOP_UP_PART);

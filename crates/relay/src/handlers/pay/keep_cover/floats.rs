@@ -8,7 +8,8 @@ use tallyfern_wire::{Amount, PaymentHash, PhoneId};
 
 use crate::borrows::KeepCoverHandler;
 use crate::parts::liquidity::{EXTRA_PART, MIN_TOP_UP};
-use crate::parts::mail::Float;
+use crate::parts::mail::{Floats, Till};
+use crate::plan::Cover;
 
 /// All floats together take at most this part of what is spare.
 const FLOATS_PART: Amount = 4;
@@ -17,27 +18,28 @@ const OPEN_PART: Amount = 8;
 /// Beyond this part it is the least. One sum can pass through many wallets, and each of these takes a channel.
 const BALANCE_PART: Amount = 6;
 
-/// With the generation of her phone.
-type Trader = (PhoneId, u64);
-
 impl KeepCoverHandler<'_> {
-    /// Only the phone that has a float lowers it, as it may have accepted all of it.
-    pub fn on_float_asked(&mut self, trader @ (phone, _): Trader, wanted: Amount) -> ToPhone {
-        let (old, cover, before) = (self.float_of(trader), self.cover(), self.position().floats());
+    /// The only step that makes a float smaller, but for its own sales.
+    pub fn on_float_asked(&mut self, till @ (phone, _): Till, wanted: Amount) -> ToPhone {
+        let old = self.mail.floats().of(till);
         // In whole days, so that few syncs change the record.
         let until =
             (self.chain.height() + 2 * MAX_EXPIRY_BLOCKS).next_multiple_of(DEFAULT_EXPIRY_BLOCKS);
         let most = old.left.max(self.most_float(phone, old.left));
-        self.mail.floats_mut().set(phone, old.granted(most, wanted, until));
-        if !cover.with_inflow([before, self.position().floats()]).is_covered() {
-            self.mail.floats_mut().set(phone, old.granted(old.left, wanted, until));
+        self.change_floats(|it| it.set(till, old.granted(most, wanted, until)));
+        if !self.cover().is_covered() {
+            self.change_floats(|it| it.set(till, old.granted(old.left, wanted, until)));
         }
-        self.promise(cover.with_inflow([before, self.position().floats()]));
-        ToPhone::Float(self.mail.floats().of(phone).left, until)
+        ToPhone::Float(self.mail.floats().of(till).left, until)
     }
 
-    fn float_of(&self, (phone, generation): Trader) -> Float {
-        self.mail.floats().of(phone).seen_by(generation, self.chain.height())
+    fn change_floats<T>(&mut self, change: impl FnOnce(&mut Floats) -> T) -> T {
+        let (mut cover, before) = (self.cover(), self.position().floats());
+        let lent = self.mail.floats().lent();
+        let result = change(self.mail.floats_mut());
+        cover.wanted = (cover.wanted + self.mail.floats().lent()).saturating_sub(lent);
+        self.promise(cover.with_inflow([before, self.position().floats()]));
+        result
     }
 
     /// In place of her `own`.
@@ -52,30 +54,34 @@ impl KeepCoverHandler<'_> {
     }
 
     /// Anybody can send her notes, so only those that she says she has accepted take her float. A
-    /// restored phone can only guess at the sales of the lost one, so they take only what that had.
-    pub fn cover_sale(&mut self, trader: Trader, notes: &[PaymentHash], is_lost_phones: bool) {
-        let phone = trader.0;
-        for &hash in notes {
-            let lacking =
-                self.mail.get((phone, hash)).filter(|it| it.is_waiting() && !it.is_covered());
-            let Some((origin, face)) = lacking.map(|it| (it.origin, it.letter.face)) else {
-                continue;
-            };
-            if let Some(rest) = self.float_of(trader).without_note(face.amount, is_lost_phones) {
-                let (cover, before) = (self.cover(), self.position().floats());
-                self.mail.floats_mut().set(phone, rest);
-                self.promise(cover.with_inflow([before, self.position().floats()]));
-                self.change(origin, |mail| mail.set_covered((origin, hash), true));
+    /// restored phone can only guess at the sales of a lost one, so those are not its `own`.
+    pub fn cover_notes(&mut self, till: Till, notes: &[PaymentHash], is_own: bool) {
+        let letters = notes.iter().filter_map(|&hash| self.mail.get((till.0, hash)));
+        let lacking = letters.filter(|it| it.is_waiting() && !it.is_covered());
+        let lacking = Vec::from_iter(lacking.map(|it| (it.origin, it.letter.face)));
+        let amount = lacking.iter().map(|(_, it)| it.amount).fold(0, Amount::saturating_add);
+        if amount > 0 && self.change_floats(|it| it.take(till, amount, is_own)) {
+            for (origin, face) in lacking {
+                self.change(origin, |mail| mail.set_covered((origin, face.hash), true));
             }
         }
     }
 
-    /// A phone parts as a friend only once it has collected its sales. After any other close it may have some.
-    pub(super) fn end_float_if_gone(&mut self, phone: PhoneId) {
-        let has_left = self.channels.current(&phone).is_none()
-            && self.channels.closing(phone).any(|it| self.channels.agreed_payout(&it).is_some());
-        if has_left && !self.mail.has_any_for(&phone) {
-            self.mail.floats_mut().set(phone, Float::default());
+    pub(super) fn forget_ended_floats(&mut self) {
+        while let Some(trader) = self.mail.floats_mut().take_ended(self.chain.height()) {
+            self.mail.forget_needless_opening(trader);
+        }
+    }
+
+    /// What a lost phone's float has lent comes back ahead of any new payment.
+    pub(super) fn make_floats_good(&mut self) {
+        while let Some(till) = self.mail.floats().first_lender() {
+            let float = self.mail.floats().of(till);
+            let part = float.lent.min(Cover { wanted: 0, ..self.cover() }.free());
+            self.change_floats(|it| it.set(till, float.made_good(part)));
+            if part < float.lent {
+                return self.liquidity.note_shortage(self.chain.height());
+            }
         }
     }
 }

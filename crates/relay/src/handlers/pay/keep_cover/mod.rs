@@ -36,9 +36,8 @@ impl KeepCoverHandler<'_> {
         self.drop_stale_earmarks();
         for phone in self.loans.take_changed() {
             self.place(phone);
-            self.end_float_if_gone(phone);
         }
-        self.mail.floats_mut().forget_ended(self.chain.height());
+        self.forget_ended_floats();
         for relay in self.settings.other_relays() {
             self.peers.trunks_mut(relay).look_for_pins(self.channels, self.chain.height());
             if self.is_gone(relay) {
@@ -48,6 +47,7 @@ impl KeepCoverHandler<'_> {
         self.read_cover();
         self.place_letters_of_earlier_releases();
         self.keep_openings();
+        self.make_floats_good();
     }
 
     /// Once a block, after trunks have taken their coins.

@@ -143,3 +143,42 @@ fn a_payee_that_is_restored_just_before_the_cutoff_is_paid_though_her_room_is_lo
     world.restore_from_seed(SHOP);
     collect_within(&mut world, SHOP, PRICE, 4 * PROMISE_MS);
 }
+
+/// The relay has so little slack that a restored shop gets no channel. Gives the wages that fill it.
+fn relay_with_no_slack(price: Amount) -> (World, Amount) {
+    let mut world =
+        World::new(Shape { penalty_window: 100, assures_room: false, ..shape(2, 10, 8_000_000) });
+    pay(&mut world, SHOP, FIRM, &[price]);
+    run_blocks(&mut world, 60);
+    visit(&mut world, SHOP);
+    let wages = fill_up(&mut world);
+    collect(&mut world, WORKER, wages);
+    let wages = (0..2).map(|_| (run_blocks(&mut world, 10), fill(&mut world, 9, WORKER)).1).sum();
+    (world, wages)
+}
+
+#[test]
+fn a_restored_payee_waits_at_a_full_relay_that_could_not_send_her_payment_after_her() {
+    const PRICE: Amount = 700_000;
+    let (mut world, wages) = relay_with_no_slack(PRICE);
+    assert_eq!(offer(&mut world, 7, SHOP, &[PRICE]), PRICE);
+    world.restore_from_seed(SHOP);
+    collect_within(&mut world, SHOP, PRICE, 10 * PROMISE_MS);
+    collect(&mut world, WORKER, wages);
+}
+
+#[test]
+fn a_relay_closes_for_no_stale_room_that_a_payment_near_its_cutoff_counts_on() {
+    let mut world = World::new(Shape { penalty_window: 200, ..shape(1, 6, 5_000_000) });
+    world.pay(BUYER, SHOP, PRICE, Expiry::After(3800)).unwrap();
+    visit(&mut world, BUYER);
+    world.wake(SHOP);
+    assert!(world.run_until(10_000, |it| it.leader_status(0).liquidity.coins < PRICE));
+    world.sleep(SHOP);
+    run_blocks(&mut world, 4);
+    world.mine(3600);
+    run_blocks(&mut world, 10);
+    let wages = fill_up(&mut world);
+    collect(&mut world, SHOP, PRICE);
+    collect(&mut world, WORKER, wages);
+}

@@ -6,7 +6,7 @@ use tallyfern_channel::Violation;
 use tallyfern_wire::channel::ClaimLock;
 use tallyfern_wire::deadlines::MAX_EXPIRY_BLOCKS;
 use tallyfern_wire::payment::Letter;
-use tallyfern_wire::phone::ToRelay;
+use tallyfern_wire::phone::{Goods, ToRelay};
 
 use crate::borrows::ClaimLettersHandler;
 use crate::records::home::{Claims, Home};
@@ -53,11 +53,11 @@ impl ClaimLettersHandler<'_> {
         let life = MAX_EXPIRY_BLOCKS + self.directory.margins.cutoff_blocks();
         let restored_at =
             (self.recovery.generation > 0).then(|| self.recovery.generations_height());
-        // A pass and a channel have room for only so many sales, and those that are sure go first.
-        let restored_at = restored_at.filter(|_| self.accepted.is_empty());
         let forgotten_until = restored_at.map_or(0, |it| it.saturating_add(life));
+        // A pass and a channel have room for only so many sales, and those that are sure go first.
+        let goods = if self.accepted.is_empty() { Goods::Given } else { Goods::Kept };
         let session = self.link.talk();
-        for message in session.inbox.name_sales(accepted, forgotten_until, locked) {
+        for message in session.inbox.name_sales(accepted, (forgotten_until, goods), locked) {
             match message {
                 ToRelay::OfLostPhone => session.say_wrapped(&message),
                 _ => session.say(&message),

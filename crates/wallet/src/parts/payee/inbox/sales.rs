@@ -21,7 +21,11 @@ impl Inbox {
 
     /// `accepted` are the sales that the phone knows from their codes. Their buyers cannot add to those.
     /// A lost phone may have accepted any note that expires by `forgotten_until`.
-    fn sales(&self, accepted: Vec<Sale>, forgotten_until: Height) -> Vec<NamedSale> {
+    fn sales(
+        &self,
+        accepted: Vec<Sale>,
+        (forgotten_until, goods): (Height, Goods),
+    ) -> Vec<NamedSale> {
         let known = BTreeSet::from_iter(accepted.iter().flat_map(|(notes, _)| notes.clone()));
         let mut others = BTreeMap::new();
         for (hash, letter) in &self.letters {
@@ -33,8 +37,7 @@ impl Inbox {
                 let is_whole = !letter.is_note() || letter.bill().is_some();
                 let extent = if is_whole { Extent::Whole } else { Extent::Unknown };
                 let is_forgotten = letter.face.expiry <= forgotten_until;
-                let new =
-                    (Vec::new(), (extent, if is_forgotten { Goods::Given } else { Goods::Kept }));
+                let new = (Vec::new(), (extent, if is_forgotten { goods } else { Goods::Kept }));
                 others.entry((letter.sale(), letter.face.expiry)).or_insert(new).0.push(*hash);
             }
         }
@@ -47,7 +50,7 @@ impl Inbox {
     pub fn name_sales(
         &mut self,
         accepted: Vec<Sale>,
-        forgotten_until: Height,
+        forgotten @ (forgotten_until, _): (Height, Goods),
         locked: &[ClaimLock],
     ) -> Vec<ToRelay> {
         if accepted.is_empty()
@@ -58,7 +61,7 @@ impl Inbox {
         }
         let locked = BTreeSet::from_iter(locked.iter().flat_map(|it| &it.hashes));
         let own = BTreeSet::from_iter(accepted.iter().flat_map(|(notes, _)| notes.clone()));
-        let mut sales = self.sales(accepted, forgotten_until);
+        let mut sales = self.sales(accepted, forgotten);
         // They would hide other letters, or pass for unread.
         if self.has_more || sales.iter().any(|(_, (extent, _))| *extent == Extent::Unknown) {
             let in_sales = BTreeSet::from_iter(sales.iter().flat_map(|(notes, _)| notes));
@@ -78,7 +81,9 @@ impl Inbox {
             self.named.extend(notes.iter().map(|&it| (it, (extent, goods))));
             // Anybody can call any number of payments one sale.
             for list in notes.chunks(MAX_PURSE_NOTES) {
-                let is_forgotten = goods == Goods::Given && !own.contains(&list[0]);
+                let is_forgotten = extent != Extent::Lacking
+                    && !own.contains(&list[0])
+                    && self.face(&list[0]).is_some_and(|it| it.expiry <= forgotten_until);
                 messages.extend(is_forgotten.then_some(ToRelay::OfLostPhone));
                 messages.push(ToRelay::Together(list.into(), extent, goods));
             }
