@@ -15,7 +15,7 @@ Each phone has its own record, under its generation, and only its own `AskFloat`
 
 - A phone that parts asks for 0 ahead of its `Leave`, and stores that first. So the relay's guess that a trader has left is gone. That guess was also wrong for a sale that she accepted between her `Leave` and its answer.
 - `OfLostPhone` now says only who may have accepted a sale. The goods still decide who goes first under a pass.
-- The new phone can only guess, so what its guesses take is *lent*. It counts as wanted, and comes back ahead of any new payment. A guess takes the float only once its sale is complete, and only if all of it fits. One with no coins goes whole or not at all, where it went note by note and took her room.
+- The new phone can only guess, so what its guesses take is *lent*. It counts as wanted, and comes back ahead of any new payment. A guess takes the float only once its sale is complete, and only if all of it fits. One that does not fit goes whole or not at all, where it went note by note and took her room. That is kept only for a lost phone with no float, as an app of 0.9.0.
 - A float is no use with no channel, so it keeps an opening as a letter does.
 
 A first version did not fill the float again: the first sale's cap stayed on its trunk, which a relay took back only for payments of its own. It now does so for a float too.

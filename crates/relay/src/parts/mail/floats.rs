@@ -79,6 +79,10 @@ impl Floats {
         self.of_trader(trader).next().is_some()
     }
 
+    pub fn has_any_before(&self, (trader, generation): Till) -> bool {
+        self.table.first_in((trader, 0)..(trader, generation)).is_some()
+    }
+
     /// Their notes may come from any peer, so all count as one more.
     pub fn total(&self) -> Credit {
         let largest = self.by_size.last().map_or(0, |&(it, _)| Size::as_sale(it));

@@ -28,12 +28,11 @@ impl Sale {
         self.notes.iter().map(|it| it.amount).fold(0, Amount::saturating_add)
     }
 
-    /// A guess counts only if coins are set aside for it, as its payee accepts no other sale.
-    pub fn is_accepted(&self, mail: Mailbox) -> bool {
-        self.goods == Goods::Given && !self.is_uncovered_guess(mail)
+    pub fn is_accepted(&self) -> bool {
+        self.goods == Goods::Given
     }
 
-    fn is_uncovered_guess(&self, mail: Mailbox) -> bool {
+    pub fn is_uncovered_guess(&self, mail: Mailbox) -> bool {
         let lacks_coins = |it: &Face| mail.get(&it.hash).is_some_and(|it| !it.is_covered());
         self.is_guess && self.notes.iter().any(lacks_coins)
     }

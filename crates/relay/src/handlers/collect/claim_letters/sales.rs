@@ -2,10 +2,10 @@
 
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::purse::MAX_PURSE_NOTES;
-use tallyfern_wire::{Amount, ConnectionId, PaymentHash};
+use tallyfern_wire::{Amount, ConnectionId, PaymentHash, PhoneId};
 
 use crate::borrows::ClaimLettersHandler;
-use crate::parts::mail::{Mail, Upstream};
+use crate::parts::mail::{Mail, Till, Upstream};
 use crate::parts::sessions::Sale;
 use crate::plan::{Size, stake};
 use crate::timing::{RELEASE_OVERDUE_MS, RELEASE_RETRY_MS};
@@ -19,11 +19,15 @@ const CREDITS_IN_SPARE: Amount = 3;
 
 impl ClaimLettersHandler<'_> {
     pub(super) fn tend_sales(&mut self, connection: ConnectionId) {
-        self.cover_lost_phones_sales(connection);
-        let letters = self.sessions[&connection].letters();
-        let mail = self.mail.mailbox(self.sessions[&connection].phone());
-        let too_large =
-            letters.sales().filter(|it| it.is_accepted(mail) && self.is_too_large(connection, it));
+        let phone = self.sessions[&connection].phone();
+        let has_lost_float = self.mail.floats().has_any_for(phone)
+            && self.mail.floats().has_any_before(self.till_of(phone));
+        has_lost_float.then(|| self.cover_lost_phones_sales(connection));
+        // A phone that had a float has accepted nothing beyond it.
+        let is_refused =
+            |it: &Sale| has_lost_float && it.is_uncovered_guess(self.mail.mailbox(phone));
+        let accepted = self.sessions[&connection].letters().sales().filter(|it| it.is_accepted());
+        let too_large = accepted.filter(|it| !is_refused(it) && self.is_too_large(connection, it));
         for face in Vec::from_iter(too_large.flat_map(Sale::notes).copied()) {
             self.sessions[&connection].letters_mut().take_out_of_sale(&face.hash);
         }
@@ -34,15 +38,16 @@ impl ClaimLettersHandler<'_> {
         Vec::from_iter(locked).into_iter().for_each(|face| self.unlock_note(connection, face));
     }
 
-    /// Each takes that phone's float whole, or else that phone has not accepted it.
+    fn till_of(&self, phone: PhoneId) -> Till {
+        (phone, self.members.restores_of(&phone))
+    }
+
+    /// Each takes the lost phone's float whole, or not at all.
     fn cover_lost_phones_sales(&mut self, connection: ConnectionId) {
-        let session = &self.sessions[&connection];
-        let (phone, now_ms) = (session.phone(), self.context.now_ms);
-        if self.mail.floats().has_any_for(phone) {
-            let till = (phone, self.members.restores_of(&phone));
-            for notes in session.letters().uncovered_guesses(self.mail.mailbox(phone), now_ms) {
-                self.keep_cover().cover_notes(till, &notes, false);
-            }
+        let (session, now_ms) = (&self.sessions[&connection], self.context.now_ms);
+        let till @ (phone, _) = self.till_of(session.phone());
+        for notes in session.letters().uncovered_guesses(self.mail.mailbox(phone), now_ms) {
+            self.keep_cover().cover_notes(till, &notes, false);
         }
     }
 
