@@ -159,6 +159,7 @@ impl DirectoryFeed {
 }
 
 fn keep(signed: &SignedDirectory, path: &Path) -> Result<()> {
+    let path = tallyfern_wire::files::behind_links(path)?;
     let folder = path.with_file_name(".");
     let mut file = tempfile::NamedTempFile::new_in(&folder)?;
     file.write_all(toml::to_string(signed)?.as_bytes())?;

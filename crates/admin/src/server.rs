@@ -161,9 +161,10 @@ pub async fn explain_foreign_disk(
 
 /// Only its owner can read a temporary file.
 fn leave(access: &Access, data_dir: &Path) -> Result<()> {
-    let mut file = tempfile::NamedTempFile::new_in(data_dir)?;
+    let path = tallyfern_wire::files::behind_links(&data_dir.join(Access::FILE))?;
+    let mut file = tempfile::NamedTempFile::new_in(path.with_file_name(""))?;
     file.write_all(toml::to_string(access)?.as_bytes())?;
-    Ok(file.persist(data_dir.join(Access::FILE)).map(drop)?)
+    Ok(file.persist(path).map(drop)?)
 }
 
 impl<S: Source> Handler for Desk<S> {

@@ -263,6 +263,8 @@ pub(crate) const SECRET: u32 = 0o600;
 
 /// For a file that is in use: a reader, or a crash, finds the old text or the new.
 pub(crate) fn replace_file(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
+    let path = &tallyfern_wire::files::behind_links(path)
+        .with_context(|| format!("cannot replace {}", path.display()))?;
     let next = path.with_extension("next");
     write_file(&next, text, mode)?;
     move_file(&next, path)

@@ -201,11 +201,12 @@ impl Folder {
     /// Only its owner can read it, and a crash leaves the old text or the new.
     fn write(&self, name: &str, text: &str) -> anyhow::Result<()> {
         let write = || {
-            let mut next = NamedTempFile::new_in(&self.path)?;
+            let path = tallyfern_wire::files::behind_links(&self.path.join(name))?;
+            let mut next = NamedTempFile::new_in(path.with_file_name(""))?;
             writeln!(next, "{text}")?;
             next.as_file().sync_all()?;
-            next.persist(self.path.join(name))?;
-            sync_path(&self.path)
+            next.persist(&path)?;
+            sync_path(&path.with_file_name(""))
         };
         write().with_context(|| format!("cannot write {}", self.path.join(name).display()))
     }

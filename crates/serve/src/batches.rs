@@ -6,25 +6,28 @@
 mod doubts;
 mod listing;
 mod pass;
+mod rows;
+mod sending;
 mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wallet::phone::{BatchId, Error, Payees, PaymentSummary, Phone, Store};
+use tallyfern_wallet::phone::{BatchId, Error, PaymentSummary, Phone, Store};
 use tallyfern_wallet::{Expiry, Order, OrderId, PayError};
+use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::currency::{Currency, shown};
-use tallyfern_wire::invoice::Invoice;
-use tallyfern_wire::request::PaymentRequest;
-use tallyfern_wire::sale::Bill;
+use tallyfern_wire::number::Number;
 use tallyfern_wire::{Amount, codec};
 use utoipa::ToSchema;
 
 pub use self::doubts::allow;
 pub use self::listing::{Batches, Summary, list};
+pub use self::rows::{Row, recall_payees};
+use self::sending::Next;
 pub use self::waiting::Waiting;
 use crate::office::Record;
-use crate::payments::{Names, Status, Terms};
+use crate::payments::{Names, Status};
 use crate::refusal::Code;
 use crate::tokens::Token;
 use crate::vouchers::Voucher;
@@ -35,36 +38,6 @@ pub const MAX_ROWS: usize = 65_536;
 const MAX_NAME_BYTES: usize = 200;
 /// How often a row can be sent. Each time has the next id.
 const SENDINGS: u64 = 8;
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Row {
-    /// What its author would call it: in a file, the spreadsheet's number for it.
-    pub number: usize,
-    pub name: String,
-    pub terms: Terms,
-}
-
-impl Row {
-    /// A slip in a number pays a stranger, so its row must have the name that is registered.
-    pub(crate) fn request(
-        payees: &Payees,
-        to: &str,
-        name: &str,
-    ) -> Result<PaymentRequest, Refusal> {
-        let request = payees.request(to, None)?;
-        match request.invoice.listing() {
-            Some(_) if name.trim().is_empty() => Err(Refusal::invalid(
-                "a row with a number needs a name, which is checked against the registrar's",
-            )),
-            Some(_) => Ok(payees.request(to, Some(name))?),
-            None => Ok(request),
-        }
-    }
-
-    fn purpose(&self) -> (Amount, &str, Option<&Bill>) {
-        (self.terms.amount, &self.terms.memo, self.terms.invoice.bill())
-    }
-}
 
 #[derive(Clone, Copy)]
 pub struct Wishes {
@@ -111,9 +84,12 @@ struct KeptRow {
     memo: String,
     /// As quoted.
     fee: Units,
-    /// Why it could not be sent again, when the batch was last put.
+    /// Why it could not be sent, when the batch was last put.
     #[serde(default)]
     obstacle: Option<String>,
+    /// Its payee's number, and the payment key of the wallet that had it. 0.9.0 kept neither.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    payee: Option<(Number, DhPublic)>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -137,9 +113,9 @@ pub struct RowReport {
     /// Of its latest sending.
     pub status: Status,
     pub reference: Option<String>,
-    /// Why it was rejected.
+    /// Why it was rejected, or what it waits for.
     pub reason: Option<String>,
-    /// Why `resend` passes over it, though its money is back.
+    /// Why a repeat passes over it, though it is unsent or its money is back.
     pub obstacle: Option<String>,
     #[serde(skip)]
     id: Option<u64>,
@@ -271,14 +247,14 @@ fn check(
 ) -> Result<Kept, Refusal> {
     check_size(rows.len(), MAX_ROWS)?;
     let keep = |row: &Row, first_id| {
-        let Row { number, name, terms } = row.clone();
+        let (Row { number, name, terms, .. }, payee) = (row.clone(), row.payee());
         let order = terms.order(first_id, expiry);
         phone.wallet().check_terms(&order).map_err(Error::from)?;
         if name.len() > MAX_NAME_BYTES {
             return Err(Refusal::invalid(format!("the name is over {MAX_NAME_BYTES} bytes")));
         }
         let (amount, fee) = (Units(order.amount), Units(phone.wallet().fee(order.amount)));
-        Ok(KeptRow { first_id, number, name, amount, memo: order.memo, fee, obstacle: None })
+        Ok(KeptRow { first_id, number, name, amount, memo: order.memo, fee, obstacle: None, payee })
     };
     let rows = rows.iter().zip(first_ids(office, key, rows));
     let rows = rows.map(|(row, id)| (row.number, id.and_then(|id| keep(row, id))));
@@ -290,32 +266,8 @@ pub(crate) fn check_size(rows: usize, most: usize) -> Result<(), Refusal> {
     (1..=most).contains(&rows).then_some(()).ok_or_else(refusal)
 }
 
-/// Why a row that has failed cannot be sent again. It must not hold up the others.
-fn obstacle(
-    phone: &Phone,
-    row: &Row,
-    report: &RowReport,
-    Wishes { expiry, resend, .. }: Wishes,
-) -> Result<Option<String>, Refusal> {
-    let Some(latest) = report.id.filter(|_| report.status.has_failed()) else { return Ok(None) };
-    if latest % SENDINGS == SENDINGS - 1 {
-        return Ok(Some(format!("it has been sent {SENDINGS} times")));
-    }
-    if resend && row.terms.invoice == Invoice::unsigned(row.terms.invoice.payee) {
-        let cause =
-            "its number has left the wallet that was paid. Pay the new one in another batch";
-        return Ok(Some(cause.into()));
-    }
-    if let Some(cause) = pass::obstacle(phone.wallet(), row.terms.amount) {
-        return Ok(Some(cause));
-    }
-    match phone.check_purchases(&[row.terms.clone().order(latest + 1, expiry)]) {
-        Err(Error::Sale(cause)) => Ok(Some(cause.to_string())),
-        checked => Ok(checked.map(|()| None)?),
-    }
-}
-
-/// Queues the rows that have not been sent.
+/// Queues the rows that have not been sent. A new batch is taken whole or refused. After that, a row
+/// that cannot be sent gets an obstacle, and holds up no other.
 pub fn put(
     office: &Office,
     phone: &mut Phone,
@@ -337,37 +289,28 @@ pub fn put(
     }
     let is_unrecorded = known.is_none() && is_same.is_none();
     let mut before = kept.report(phone.store(), key.clone(), is_unrecorded)?;
-    for ((row, kept), report) in rows.iter().zip(&mut kept.rows).zip(&mut before.rows) {
-        kept.obstacle = obstacle(phone, row, report, wishes)?;
-        report.obstacle.clone_from(&kept.obstacle);
-    }
     let voucher = |row: &KeptRow| Voucher {
         names: Names::of_row(key.clone(), row.name.clone()),
         expiry: Some(wishes.expiry),
         total: row.amount.0.saturating_add(row.fee.0),
         is_the_rest: None,
     };
-    let next_sending = |row: &Row, kept: &KeptRow, report: &RowReport| {
-        let order = |id| row.terms.clone().order(id, wishes.expiry);
-        let id = match report.id {
-            None if matches!(report.status, Status::Unsent | Status::Unknown) => kept.first_id,
-            None => return Ok(None),
-            Some(latest) => {
-                phone.made(&order(latest))?;
-                if !(wishes.resend && report.status.has_failed() && report.obstacle.is_none()) {
-                    return Ok(None);
-                }
-                latest + 1
+    let next_sending = |row: &Row, kept: &mut KeptRow, report: &mut RowReport| {
+        let order = match sending::next(phone, (row, kept.first_id), report, wishes)? {
+            Next::Nothing => None,
+            Next::Barred(refusal) if is_unrecorded && !report.status.has_failed() => {
+                return Err(refusal);
             }
+            Next::Barred(refusal) => {
+                kept.obstacle = Some(refusal.to_string());
+                None
+            }
+            Next::Order(order) => Some((*order, voucher(kept))),
         };
-        phone.check_purchases(&[order(id)])?;
-        if let Some(cause) = pass::obstacle(phone.wallet(), row.terms.amount) {
-            return Err(Refusal::new(Code::OverLimit, cause));
-        }
-        let voucher = voucher(kept);
-        token.check_payment(voucher.total).map(|()| Some((order(id), voucher)))
+        report.obstacle.clone_from(&kept.obstacle);
+        order.iter().try_for_each(|(_, it)| token.check_payment(it.total)).map(|()| order)
     };
-    let all = rows.iter().zip(&kept.rows).zip(&before.rows);
+    let all = rows.iter().zip(&mut kept.rows).zip(&mut before.rows);
     let due = all.map(|((row, kept), report)| (row.number, next_sending(row, kept, report)));
     let (orders, vouchers): (Vec<Order>, Vec<Voucher>) =
         Refusal::unless_any(due)?.into_iter().flatten().unzip();
@@ -376,7 +319,9 @@ pub fn put(
         Err(Error::Pay(PayError::TooMany)) if wishes.in_parts => {}
         checked => checked?,
     }
-    pass::check(phone.wallet(), &orders, wishes.is_pass_fresh)?;
+    // A row that was taken before waits for the day's limit.
+    let is_new = |order: &Order| is_unrecorded || !order.id.is_multiple_of(SENDINGS);
+    pass::check(phone.wallet(), &orders, is_new, wishes.is_pass_fresh)?;
     let (due, now) = (orders.len(), token.catch_up(office, phone)?);
     if wishes.dry_run {
         let total: Units = vouchers.iter().map(|it| Units(it.total)).sum();
@@ -399,24 +344,6 @@ pub fn put(
     let mut waiting = Waiting::new(id, orders);
     waiting.feed(phone)?;
     Ok(Put { before, due, waiting })
-}
-
-/// If every row of that batch has been sent, its repeat has the same payees, whoever has their
-/// numbers now. A repeat that may `resend` a row must still ask the registrar.
-pub fn recall_payees(
-    office: &Office,
-    store: &Store,
-    (key, resend): (&Key, bool),
-    payees: &mut Payees,
-) -> Result<(), Refusal> {
-    let Some(kept) = office.get::<Kept>(key)? else { return Ok(()) };
-    let rows = kept.report(store, key.clone(), false)?.rows;
-    let ids: Option<Vec<_>> = rows.iter().map(|it| it.id).collect();
-    ids.into_iter().flatten().try_for_each(|id| payees.recall_payment(store, id))?;
-    if resend {
-        payees.recheck();
-    }
-    Ok(())
 }
 
 pub fn get(office: &Office, store: &Store, key: &Key) -> Result<Batch, Refusal> {

@@ -70,10 +70,7 @@ pub fn page(
 ) -> Result<History, Refusal> {
     let lines =
         StatusFilter::page(status, (selection.before, selection.limit), |before, limit| {
-            let mut lines = store.select(&Selection { before, limit, ..selection.clone() })?;
-            store
-                .show_withheld(lines.iter_mut().filter_map(HistoryLine::payment_mut))
-                .map(|()| lines)
+            store.select(&Selection { before, limit, ..selection.clone() })
         })?;
     let is_full = lines.len() == selection.limit as usize;
     let next = lines.last().map(HistoryLine::number).filter(|_| is_full);
@@ -91,7 +88,6 @@ pub fn page(
 }
 
 pub fn find(office: &Office, store: &Store, reference: Reference) -> Result<Payment, Refusal> {
-    let mut entry = store.payment(reference)?.ok_or_else(|| Refusal::not_found("payment"))?;
-    store.show_withheld([&mut entry])?;
+    let entry = store.payment(reference)?.ok_or_else(|| Refusal::not_found("payment"))?;
     Payment::of(office, entry)
 }

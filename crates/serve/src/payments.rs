@@ -3,7 +3,9 @@
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
-use tallyfern_wallet::phone::{Payees, PaymentStatus, PaymentSummary, Phone, Statement, Store};
+use tallyfern_wallet::phone::{
+    Payees, PaymentStatus, PaymentSummary, Phone, Statement, Store, names_no_payee,
+};
 use tallyfern_wallet::{AskedId, Expiry, Life, Lifetime, Order, PayError, Span};
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::{DhKey, Secret};
@@ -74,8 +76,10 @@ impl Terms {
         let amount = request.amount_to_pay(amount).map_err(Refusal::invalid)?;
         // The wallet would find it only as it queues the payment, after a batch's other checks.
         static ANY_KEY: LazyLock<DhKey> = LazyLock::new(|| DhKey::new(Secret::random()));
-        let agreed = ANY_KEY.agree(&request.invoice.payee.payment_key);
-        agreed.ok_or_else(|| Refusal::invalid(PayError::Keys))?;
+        let invoice = &request.invoice;
+        if !names_no_payee(invoice) && ANY_KEY.agree(&invoice.payee.payment_key).is_none() {
+            return Err(Refusal::invalid(PayError::Keys));
+        }
         let memo = memo.unwrap_or_else(|| request.memo().into());
         Ok(Self { invoice: request.invoice, amount, memo })
     }

@@ -39,8 +39,9 @@ impl Stats {
     }
 
     pub(crate) fn write(&self, data_dir: &Path) -> io::Result<()> {
-        let draft = data_dir.join(FILE).with_extension("draft");
+        let path = tallyfern_wire::files::behind_links(&data_dir.join(FILE))?;
+        let draft = path.with_extension("draft");
         fs::write(&draft, serde_json::to_vec(self)?)?;
-        fs::rename(draft, data_dir.join(FILE))
+        fs::rename(draft, path)
     }
 }

@@ -80,12 +80,13 @@ fn hinted(hints: Hints) -> Vec<String> {
 }
 
 impl Customer {
-    fn sections(&self) -> [Section; 5] {
+    fn sections(&self) -> [Section; 6] {
         [
             ("Her channel", self.channel_lines()),
             ("Her pass", self.pass_lines()),
             ("Payments to her", self.list(&self.incoming, |it| self.incoming_words(it))),
             ("Her own payments", self.list(&self.outgoing, |it| self.outgoing_words(it))),
+            ("Her purse", self.purse_lines()),
             ("Latest setbacks", self.setbacks.iter().map(|it| self.setback_line(it)).collect()),
         ]
         .map(|(title, lines)| Section { title, lines })
@@ -136,6 +137,13 @@ impl Customer {
             tier.name
         );
         suspension.into_iter().chain([limits]).collect()
+    }
+
+    fn purse_lines(&self) -> Vec<String> {
+        let (count, sum) = (self.unspent_notes.count, self.money(self.unspent_notes.amount));
+        let notes = if count == 1 { "1 note".into() } else { format!("{count} notes") };
+        let line = format!("{sum} in {notes}. That includes any that a payee has yet to hand in.");
+        Vec::from_iter((count > 0).then_some(line))
     }
 
     fn list<Stage>(

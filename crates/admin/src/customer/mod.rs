@@ -11,7 +11,7 @@ use tallyfern_wire::{Amount, Height, Reference, RelayId};
 
 pub use self::explanation::{Explanation, Section};
 pub use self::search::{Case, CaseFinding};
-use crate::{Incoming, Outgoing};
+use crate::{Incoming, Outgoing, Tally};
 
 /// One replica's answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,9 @@ pub struct Customer {
     pub pass: Option<(Tier, Allowance)>,
     pub incoming: Listed<Incoming>,
     pub outgoing: Listed<Outgoing>,
+    /// They are not among `outgoing`, where a purse would hide her payments.
+    #[serde(default)]
+    pub unspent_notes: Tally,
     /// Latest first.
     pub setbacks: Vec<Setback>,
 }
@@ -72,7 +75,7 @@ pub struct ListedPayment<Stage> {
     pub amount: Amount,
     pub cutoff: Height,
     pub stage: Stage,
-    /// It lies in her purse, and has no payee yet.
+    /// It lies in her purse, and has no payee yet. Only a relay of 0.9.0 lists those.
     pub is_unspent_note: bool,
 }
 

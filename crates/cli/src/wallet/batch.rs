@@ -10,13 +10,13 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use encoding_rs::Encoding;
 use serde::Serialize;
-use tallyfern_serve::batches::{self, Batch, Put, Summary, Waiting, Wishes};
+use tallyfern_serve::batches::{self, Batch, Put, RowReport, Summary, Waiting, Wishes};
 use tallyfern_serve::payments::Status;
 use tallyfern_serve::sheet::{self, DecimalMark, Stated};
 use tallyfern_serve::tokens::Token;
 use tallyfern_serve::{Key, Office, Refusal};
-use tallyfern_wallet::phone::Store;
 use tallyfern_wallet::phone::text::quoted;
+use tallyfern_wallet::phone::{Phone, Store};
 use tallyfern_wallet::{Life, Span};
 use tallyfern_wire::Amount;
 use tallyfern_wire::currency::{Currency, TypedAmount, shown};
@@ -206,7 +206,7 @@ pub async fn pay(mut online: Online<'_>, text: &str, options: &Options) -> anyho
     online.note_order();
     let fed = feed(&mut online, &mut waiting).await;
     let queued = batches::get(&office, online.phone.store(), batch)?.queued();
-    let sent = if queued.is_empty() { Ok(()) } else { online.until_sent(&queued).await? };
+    let sent = if queued.is_empty() { Ok(()) } else { online.until_rows_are_sent(&queued).await? };
     let after = batches::get(&office, online.phone.store(), batch)?;
     report(&after, due - waiting.rows(), false, printer);
     online.finish().await;
@@ -219,12 +219,17 @@ pub async fn pay(mut online: Online<'_>, text: &str, options: &Options) -> anyho
 /// Orders the rows that had no place, as payees collect the others.
 async fn feed(online: &mut Online<'_>, waiting: &mut Waiting) -> anyhow::Result<()> {
     while waiting.rows() > 0 {
-        if let Err(cause) = online.until(Needs::RelayAndChain, |it| waiting.can_feed(it)).await? {
+        let is_over = |it: &Phone| waiting.can_feed(it) || it.wallet().is_outbox_over_days_limit();
+        if let Err(cause) = online.until(Needs::RelayAndChain, is_over).await? {
             bail!(
                 "a wallet can have {MAX_HOLDS} payments unfinished, so payees must collect first, \
                  and {cause}"
             );
         }
+        ensure!(
+            waiting.can_feed(&online.phone),
+            "the rows that are queued wait until this wallet's limit for a day has room for them"
+        );
         waiting.feed(&mut online.phone)?;
     }
     Ok(())
@@ -285,26 +290,33 @@ fn report(batch: &Batch, new: usize, dry_run: bool, printer: &Printer) {
 fn judge(batch: &Batch, sent: Result<(), String>) -> anyhow::Result<()> {
     let those =
         |is_so: fn(Status) -> bool| batch.rows.iter().filter(|it| is_so(it.status)).count() as u64;
-    let (queued, failed) = (those(|it| it == Status::Queued), those(Status::has_failed));
-    let cause = sent.err().unwrap_or_else(|| "the channel is not taking payments".into());
+    let queued = those(|it| it == Status::Queued);
+    let awaited =
+        batch.rows.iter().find_map(|it| it.reason.clone().filter(|_| it.status == Status::Queued));
+    let cause =
+        sent.err().or(awaited).unwrap_or_else(|| "the channel is not taking payments".into());
     ensure!(
         queued == 0,
         "the outbox still has {}: {cause}. A sync carries on, and so does this command",
         count(queued, "row")
     );
-    let barred = batch.rows.iter().filter(|it| it.obstacle.is_some()).count() as u64;
+    let rows = || batch.rows.iter();
+    let failed = rows().filter(|it| it.status.has_failed() && it.obstacle.is_none()).count() as u64;
     ensure!(
-        failed <= barred,
+        failed == 0,
         "the money is back for {}, which --resend pays again",
-        count(failed - barred, "row")
+        count(failed, "row")
     );
-    if let Some((row, cause)) =
-        batch.rows.iter().find_map(|it| Some((it.row, it.obstacle.as_ref()?)))
-    {
-        bail!(
-            "the money is back for {} that this batch cannot pay again. Row {row}: {cause}",
-            count(barred, "row")
-        );
+    if let Some((first, cause)) = rows().find_map(|it| Some((it, it.obstacle.as_ref()?))) {
+        let is_alike = |it: &&RowReport| it.status.has_failed() == first.status.has_failed();
+        let alike = rows().filter(|it| it.obstacle.is_some()).filter(is_alike);
+        let (barred, row) = (count(alike.count() as u64, "row"), first.row);
+        if first.status.has_failed() {
+            bail!(
+                "the money is back for {barred} that this batch cannot pay again. Row {row}: {cause}"
+            );
+        }
+        bail!("this batch has {barred} that it cannot send. Row {row}: {cause}");
     }
     let unknown = those(|it| matches!(it, Status::Elsewhere | Status::Unknown));
     ensure!(

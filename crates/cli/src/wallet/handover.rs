@@ -7,6 +7,7 @@ use std::path::Path;
 use anyhow::{Context, anyhow, ensure};
 use tallyfern_wallet::Heir;
 use tallyfern_wallet::phone::{MAX_ESTATE_BYTES, Phone, Qr, Status};
+use tallyfern_wire::files::behind_links;
 use tempfile::NamedTempFile;
 
 use super::custody::Custody;
@@ -51,7 +52,7 @@ pub async fn hand_over(mut online: Online<'_>, heir: Heir, file: &Path) -> anyho
         "the file's name must end in .estate, so that it replaces no other file"
     );
     let unwritable = || format!("cannot write {}", file.display());
-    let folder = std::path::absolute(file)?.with_file_name("");
+    let folder = behind_links(file).with_context(unwritable)?.with_file_name("");
     // While the wallet is still as it was.
     tempfile::tempfile_in(&folder).with_context(unwritable)?;
     online.phone.hand_over(heir)?;
@@ -61,16 +62,24 @@ pub async fn hand_over(mut online: Online<'_>, heir: Heir, file: &Path) -> anyho
     online.phone.go_offline().await;
     given.map_err(|cause| anyhow!("the handover is not finished: {cause}. Run this again."))?;
     let estate = online.phone.estate()?.context("the wallet has no estate")?;
-    write_whole(&folder, file, &estate).with_context(unwritable).context("run this again")?;
+    write_whole(file, &estate).with_context(unwritable).context("run this again")?;
     online.printer.line(&Line::Custody(Custody::Estate { file: shell_word(file) }));
     Ok(())
 }
 
-pub fn write_whole(folder: &Path, file: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut draft = NamedTempFile::new_in(folder)?;
+pub fn write_whole(file: &Path, bytes: &[u8]) -> io::Result<()> {
+    let target = behind_links(file)?;
+    if target.extension() != file.extension() && target.exists() {
+        return Err(io::Error::other(format!(
+            "it leads to {}, which is another kind of file",
+            target.display()
+        )));
+    }
+    let folder = target.with_file_name("");
+    let mut draft = NamedTempFile::new_in(&folder)?;
     draft.write_all(bytes)?;
     draft.as_file().sync_all()?;
-    draft.persist(file)?;
+    draft.persist(target)?;
     File::open(folder)?.sync_all()
 }
 

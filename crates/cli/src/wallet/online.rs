@@ -242,6 +242,29 @@ impl<'a> Online<'a> {
                 && !ids.iter().any(|&id| it.wallet().is_unsubmitted(id))
         };
         let sent = self.until_idle_or(is_synced, are_sent).await;
+        self.despite_disk(sent)
+    }
+
+    /// As [`Self::until_sent`], but the rest of the sync gets only a moment. The outcomes and the
+    /// diary's pages of many rows can take minutes, and any later sync carries on with them.
+    pub async fn until_rows_are_sent(
+        &mut self,
+        ids: &BTreeSet<u64>,
+    ) -> anyhow::Result<Result<(), String>> {
+        let is_over =
+            |it: &Phone| !it.wallet().outbox().any(|id| ids.contains(&id)) || is_synced(it);
+        let sent = self.until(Needs::RelayAndChain, is_over).await;
+        if !matches!(sent, Ok(Ok(()))) {
+            return self.despite_disk(sent);
+        }
+        self.deadline = self.deadline.min(Instant::now() + LAST_PAGE_WAIT);
+        self.until_sent(ids).await.map(|_| Ok(()))
+    }
+
+    fn despite_disk(
+        &self,
+        sent: anyhow::Result<Result<(), String>>,
+    ) -> anyhow::Result<Result<(), String>> {
         sent.or_else(|error| match error.downcast_ref() {
             Some(cause) if self.is_interruption(cause) => Ok(Err(cause.to_string())),
             _ => Err(error),

@@ -83,16 +83,17 @@ pub async fn see_through(
     let status =
         online.phone.store().payment_as_ordered(id)?.context("the payment cannot be found")?.status;
     online.phone.take_events().for_each(|event| online.printer.event(event));
-    if is_repeat {
-        let status = status.name();
-        online.printer.line(&Line::Repeated { id: Id(id), status, what: "Payment" });
-    }
     let mut cause = "--offline was given".into();
     if status == PaymentStatus::Queued && !is_offline {
         let synced = online.until_sent(&[id].into()).await?;
         online.phone.go_offline().await;
         online.refuse_read_only()?;
         cause = synced.err().unwrap_or_else(|| "the channel is not taking payments".into());
+    }
+    let whole = online.phone.store().payment_as_ordered(id)?;
+    if is_repeat {
+        let status = whole.as_ref().map_or(status, |it| it.status).name();
+        online.printer.line(&Line::Repeated { id: Id(id), status, what: "Payment" });
     }
     mention_update(&online.phone, online.printer);
     let sent = online.phone.sent(id)?;
@@ -102,7 +103,6 @@ pub async fn see_through(
     if sent.as_ref().is_some_and(|it| it.is_declined()) {
         bail!("the payment has come back, as its payee has another payment for that order");
     }
-    let whole = online.phone.store().payment_as_ordered(id)?;
     match whole.map_or((PaymentStatus::Elsewhere, None), |it| (it.status, it.reason)) {
         (PaymentStatus::Queued, _) => online.printer.line(&Line::Waiting { id: Id(id), cause }),
         (

@@ -109,8 +109,7 @@ pub fn back_up(store: &Store, file: &Path, printer: &Printer) -> anyhow::Result<
         file.extension().is_some_and(|it| it == "history"),
         "the file's name must end in .history, so that it replaces no other file"
     );
-    let (backup, folder) = (store.backup()?, std::path::absolute(file)?.with_file_name(""));
-    write_whole(&folder, file, &backup)
+    write_whole(file, &store.backup()?)
         .with_context(|| format!("cannot write {}", file.display()))?;
     printer.line(&Line::Stall(StallLine::Backup { file: file.display().to_string() }));
     Ok(())

@@ -1,6 +1,6 @@
 //! What support sees of the customer whose code it has. The cost does not grow with her payments.
 
-use tallyfern_admin::{ChannelStage, Customer, CustomersChannel, Listed, ListedPayment};
+use tallyfern_admin::{ChannelStage, Customer, CustomersChannel, Listed, ListedPayment, Tally};
 use tallyfern_channel::Channel;
 use tallyfern_wire::chain::{Spend, coin_script, is_commitment};
 use tallyfern_wire::payment::Face;
@@ -19,10 +19,10 @@ impl ReportQuery<'_> {
         self.rollback.is_serving().then_some(())?;
         let directory = &self.settings.directory;
         let letters = self.mail.of(phone).take(MAX_LISTED);
-        let letters = letters.map(|it| self.listed(it.letter.face, incoming_stage(it), false));
-        let payments = self.payments.of(phone).take(MAX_LISTED);
-        let payments = payments
-            .map(|it| self.listed(it.face, outgoing_stage(it), it.unspent_note().is_some()));
+        let letters = letters.map(|it| self.listed(it.letter.face, incoming_stage(it)));
+        let payments = self.payments.of(phone).filter(|it| it.unspent_note().is_none());
+        let payments = payments.take(MAX_LISTED).map(|it| self.listed(it.face, outgoing_stage(it)));
+        let notes = self.payments.unspent_notes(phone);
         let allowance = self.limits().allowance(phone);
         Some(Customer {
             relay: self.settings.id,
@@ -34,22 +34,18 @@ impl ReportQuery<'_> {
             pass: allowance.and_then(|it| Some((directory.tier_of(it.pass)?, it))),
             incoming: Listed { count: self.mail.count_for(&phone), payments: letters.collect() },
             outgoing: Listed {
-                count: self.payments.count_of(&phone),
+                count: self.payments.count_of(&phone) - self.payments.unspent_notes_of(&phone),
                 payments: payments.collect(),
             },
+            unspent_notes: notes.map(|it| Tally::one(it.face.amount)).sum(),
             setbacks: self.gauges.setbacks().of(&phone),
         })
     }
 
-    fn listed<Stage>(
-        &self,
-        face: Face,
-        stage: Stage,
-        is_unspent_note: bool,
-    ) -> ListedPayment<Stage> {
+    fn listed<Stage>(&self, face: Face, stage: Stage) -> ListedPayment<Stage> {
         let (reference, cutoff) =
             (face.hash.reference(), self.settings.margins().cutoff(face.expiry));
-        ListedPayment { reference, amount: face.amount, cutoff, stage, is_unspent_note }
+        ListedPayment { reference, amount: face.amount, cutoff, stage, is_unspent_note: false }
     }
 
     fn channels_of(&self, phone: PhoneId) -> Vec<CustomersChannel> {

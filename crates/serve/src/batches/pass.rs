@@ -7,12 +7,18 @@ use tallyfern_wire::currency::shown;
 use crate::refusal::Code;
 use crate::{Refusal, Units};
 
-/// Refuses orders that the pass is known to stop. `is_fresh` is as for [`Wallet::left_of_day`].
-pub(super) fn check(wallet: &Wallet, orders: &[Order], is_fresh: bool) -> Result<(), Refusal> {
+/// Refuses orders that the pass is known to stop. Those that are new must fit into the day's limit.
+/// `is_fresh` is as for [`Wallet::left_of_day`].
+pub(super) fn check(
+    wallet: &Wallet,
+    orders: &[Order],
+    is_new: impl Fn(&Order) -> bool,
+    is_fresh: bool,
+) -> Result<(), Refusal> {
     let Some(pass) = wallet.pass().filter(|_| !orders.is_empty()) else { return Ok(()) };
     let refusal = |cause| Refusal::new(Code::OverLimit, format!("nothing was paid, as {cause}"));
     pass.check_suspension().map_err(|cause| refusal(cause.to_string()))?;
-    let Units(needed) = orders.iter().map(|it| Units(it.amount)).sum();
+    let Units(needed) = orders.iter().filter(|it| is_new(it)).map(|it| Units(it.amount)).sum();
     let left = wallet.left_of_day(is_fresh).unwrap_or(Amount::MAX);
     if needed <= left {
         return Ok(());

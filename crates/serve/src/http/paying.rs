@@ -156,11 +156,10 @@ struct NewRow {
 impl NewBatch {
     fn read_rows(self, payees: &Payees, currency: Option<&Currency>) -> Result<Vec<Row>, Refusal> {
         let read = |(number, NewRow { to, amount, memo, name })| {
-            let request = Row::request(payees, &to, &name);
-            let terms = request.and_then(|it| Terms::read(it, Some(amount), memo, currency));
-            (number, terms.map(|terms| Row { number, name, terms }))
+            let terms = |request| Terms::read(request, Some(amount), memo, currency);
+            (number, Row::new(number, payees, (&to, &name), terms))
         };
-        let rows = Refusal::unless_any((1..).zip(self.rows).map(read))?;
+        let rows = Row::unless_any((1..).zip(self.rows).map(read))?;
         if let Some(total) = self.total {
             batches::check_total(&rows, total.worth(currency)?, currency)?;
         }
@@ -187,7 +186,7 @@ async fn batch(desk: &Desk, key: Key, wait: Wait) -> Result<Batch, Refusal> {
 /// Pay many, once each
 ///
 /// Every row, the total, the token's limits and the wallet's pass are checked first, and then all rows are queued or
-/// none. A repeat may have its rows in another order. `wait` waits until none is `queued`. It needs `spend`.
+/// none. A repeat may have its rows in another order, and passes over a row with an `obstacle`. `wait` waits until none is `queued`. It needs `spend`.
 #[utoipa::path(put, path = "/v1/batches/{key}", tag = "paying", params(Keyed, BatchOptions),
     request_body = NewBatch,
     responses(

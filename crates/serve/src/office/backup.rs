@@ -1,13 +1,13 @@
 //! Copying an office, while a daemon may be writing it.
 
 use std::fmt::Display;
-use std::path::{Path, absolute};
+use std::path::Path;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use tallyfern_wallet::phone::Store;
 use tallyfern_wire::crypto::Secret;
-use tallyfern_wire::files::sync_path;
+use tallyfern_wire::files::{behind_links, sync_path};
 use tempfile::NamedTempFile;
 
 use super::stamp::Header;
@@ -18,6 +18,9 @@ use crate::Refusal;
 const TAKEN_ENDS: [&str; 4] = ["-wal", "-shm", "-journal", "-stamp"];
 const ANOTHER_OFFICE: &str = "this command did not make it from the present office, so it may be the \
     only copy of a lost one. Put it back, or move it away";
+const LATER_OFFICE: &str = "it has a backup that this office does not descend from, so that may have \
+    what this one lacks. Another machine may have made it since a handover or a restore. Put it back, \
+    or move it away";
 
 /// Drawn at an office's first backup. An office that is made anew under the same words has another.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -27,7 +30,19 @@ impl Record for Lineage {
     const KIND: &'static str = "lineage";
 }
 
-/// `copy` appears whole and on the disk, and replaces only an earlier backup of this very office.
+/// Drawn for each backup. An office keeps each one under itself, and the latest also under
+/// [`LATEST`]. So it knows the backups that it has made, and those of the office that it is a copy of.
+/// A count could not tell two copies apart that have each gone on.
+#[derive(Serialize, Deserialize)]
+struct Edition([u8; 16]);
+
+const LATEST: &str = "latest";
+
+impl Record for Edition {
+    const KIND: &'static str = "backup";
+}
+
+/// `copy` appears whole and on the disk, and replaces only a backup that this office descends from.
 pub fn back_up(store: &Store, copy: &Path) -> Result<(), Refusal> {
     if !Office::exists(store) {
         let wallet = store.path().display();
@@ -36,18 +51,23 @@ pub fn back_up(store: &Store, copy: &Path) -> Result<(), Refusal> {
     let unwritten = |cause: &dyn Display| {
         Refusal::invalid(format!("nothing was written to {}: {cause}", copy.display()))
     };
-    let earlier = earlier_backup(copy, &store.words().seed()).map_err(|it| unwritten(&it))?;
-    let office = Office::open(store)?;
-    let lineage = office.lineage()?;
-    if earlier.is_some_and(|it| !it.get("").is_ok_and(|it| it == Some(lineage))) {
-        return Err(unwritten(&ANOTHER_OFFICE));
-    }
-    let folder = absolute(copy).map_err(|it| unwritten(&it))?.with_file_name("");
+    let copy = &behind_links(copy).map_err(|it| unwritten(&it))?;
+    let folder = copy.with_file_name("");
+    let earlier = || earlier_backup(copy, &store.words().seed()).map_err(|it| unwritten(&it));
+    let check = |office: &Office, earlier: Option<Office>| match earlier {
+        Some(earlier) => office.check_descends_from(&earlier)?.map_err(|it| unwritten(&it)),
+        None => Ok(()),
+    };
+    let (first, office) = (earlier()?, Office::open(store)?);
+    check(&office, first)?;
+    office.begin_edition()?;
     let draft = NamedTempFile::new_in(&folder).map_err(|it| unwritten(&it.kind()))?;
     office.check_pages()?;
     let name = draft.path().to_str().ok_or_else(|| unwritten(&"its folder's name is not UTF-8"))?;
     office.connection.execute("VACUUM INTO ?", [name]).map_err(|it| unwritten(&it))?;
     draft.as_file().sync_all().map_err(|it| unwritten(&it))?;
+    // Another machine's nightly job may have run meanwhile.
+    check(&office, earlier()?)?;
     draft.persist(copy).map_err(|it| unwritten(&it.error))?;
     sync_path(&folder).map_err(|it| Refusal::invalid(format!("{}: {it}", folder.display())))
 }
@@ -78,10 +98,28 @@ fn earlier_backup(copy: &Path, seed: &Secret) -> io::Result<Option<Office>> {
 }
 
 impl Office {
-    fn lineage(&self) -> Result<Lineage, Refusal> {
+    fn check_descends_from(&self, backup: &Self) -> Result<Result<(), &'static str>, Refusal> {
+        let own = self.get::<Lineage>("")?;
+        if !backup.get("").is_ok_and(|it| it.is_some() && it == own) {
+            return Ok(Err(ANOTHER_OFFICE));
+        }
+        let is_known = match backup.get(LATEST) {
+            Ok(Some(Edition(edition))) => self.get::<Edition>(edition)?.is_some(),
+            // 0.9.0 has made it, and told no backups apart.
+            Ok(None) => true,
+            Err(_) => false,
+        };
+        Ok(is_known.then_some(()).ok_or(LATER_OFFICE))
+    }
+
+    fn begin_edition(&self) -> Result<(), Refusal> {
         self.transact(|| {
-            let lineage = self.get("")?.unwrap_or_else(|| Lineage(Secret::random().0));
-            self.put("", &lineage).map(|()| lineage)
+            if self.get::<Lineage>("")?.is_none() {
+                self.put("", &Lineage(Secret::random().0))?;
+            }
+            let edition = Edition(*Secret::random().0.first_chunk().expect("a secret is longer"));
+            self.put(edition.0, &edition)?;
+            self.put(LATEST, &edition)
         })
     }
 

@@ -79,7 +79,7 @@ pub fn read(
             let row = sheet.row(cells)?;
             if is_settled { Ok(row) } else { slips.check(cells).map(|()| row) }
         };
-        Refusal::unless_any(rows.iter().map(|cells| (cells.number(), read(cells))))
+        Row::unless_any(rows.iter().map(|cells| (cells.number(), read(cells))))
     };
     let (rows, total) = (read_rows(is_summed)?, total.map(|it| sheet.total(it, rows)).transpose()?);
     for total in total.into_iter().chain(stated.total) {
@@ -151,9 +151,8 @@ impl Sheet<'_> {
         // A payee's request must not set its own wage.
         let amount = self.amount(cells, &self.units(cells))?;
         let amount = amount.ok_or_else(|| Refusal::invalid("it has no amount"))?;
-        let request = Row::request(self.payees, cells.get(invoice), cells.get(name))?;
-        let terms = Terms::new(request, Some(amount), memo)?;
-        Ok(Row { number: cells.number(), name: cells.get(name).into(), terms })
+        let terms = |request| Terms::new(request, Some(amount), memo);
+        Row::new(cells.number(), self.payees, (cells.get(invoice), cells.get(name)), terms)
     }
 
     /// One that names no unit has that of the `rows`.

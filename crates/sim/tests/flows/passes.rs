@@ -1,6 +1,7 @@
 //! Passes: who gets a channel, the limits, and suspensions.
 
 mod coins;
+mod delays;
 mod rig;
 mod sales;
 mod saving;

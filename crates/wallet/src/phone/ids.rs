@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use tallyfern_wire::Amount;
 
+use super::orders::OWN_IDS;
 use super::{Error, Phone, Store};
-use crate::{AskedId, Doubts, IdUse, Order, OrderId, Wallet};
+use crate::{AskedId, Doubts, IdSet, IdUse, Order, OrderId, Wallet};
 
 /// How many orders [`Phone::allow_orders`] is usually asked for.
 pub const USUAL_GRANTS: u32 = 10;
@@ -24,6 +25,8 @@ pub struct BatchId {
 pub(super) struct Permit {
     orders: u32,
     rows: Vec<u64>,
+    /// From [`Store::all_drawn_orders`], for the wallet's first order with an id of twelve digits.
+    drawn: Option<IdSet>,
 }
 
 impl From<&Order> for AskedId {
@@ -97,7 +100,9 @@ impl Phone {
         let (use_of, grants) =
             (self.store.id_uses(&self.wallet)?, self.wallet.parts.diary.grants());
         let mut permit = Permit::default();
+        let mut looks_drawn = false;
         for asked in ids {
+            looks_drawn |= OWN_IDS.contains(&asked.id().number());
             match (use_of(asked)?, asked) {
                 (IdUse::Free, _) => {}
                 (IdUse::Used, _) => return Err(Error::IdPast(asked.id().number())),
@@ -115,11 +120,19 @@ impl Phone {
                 }
             }
         }
+        // A wallet in doubt may lack some of those lines.
+        if looks_drawn && self.wallet.doubts().is_empty() {
+            permit.drawn = self.store.all_drawn_orders()?;
+        }
         Ok(permit)
     }
 
     /// Once the orders are queued. Both are stored in one write.
-    pub(super) fn spend(&mut self, Permit { orders, rows }: Permit) {
+    pub(super) fn spend(&mut self, Permit { orders, rows, drawn }: Permit) {
+        if let Some(ids) = drawn {
+            self.wallet.parts.effects.recall_ids(&ids);
+            self.wallet.parts.diary.tell_ids(ids);
+        }
         if orders > 0 || !rows.is_empty() {
             self.wallet.parts.diary.grants_mut().spend(orders, &rows);
         }
@@ -152,9 +165,10 @@ impl Phone {
 
     /// As [`Self::queue`]. A restored wallet then knows the batch, even with no office.
     pub fn queue_rows(&mut self, batch: BatchId, rows: Vec<Order>) -> Result<(), Error> {
-        let count = rows.len();
+        let (count, ids) = (rows.len(), rows.iter().map(|it| it.id).collect());
         let is_new = count > 0 && self.store.is_same_batch(batch)?.is_none();
         self.queue_as(rows, |it| AskedId::Row(it.id))?;
+        self.wallet.let_outwait_pass(&ids);
         if is_new {
             self.wallet.note_batch([batch.key, batch.rows], count);
         }

@@ -7,8 +7,9 @@ use std::time::Duration;
 use tallyfern_net::datagram::Outlook;
 use tallyfern_net::{Dial, Event, Limits, Switchboard};
 use tallyfern_wire::codec;
-use tallyfern_wire::crypto::DhKey;
-use tallyfern_wire::invoice::Invoice;
+use tallyfern_wire::crypto::{DhKey, DhPublic};
+use tallyfern_wire::invoice::{Invoice, Payee};
+use tallyfern_wire::name::Name;
 use tallyfern_wire::number::Number;
 use tallyfern_wire::registrar::{MAX_ASKED_NUMBERS, NumberAnswer, NumbersAsked, Registrar};
 use tallyfern_wire::request::PaymentRequest;
@@ -19,14 +20,26 @@ use crate::{LookupError, Wallet};
 /// For one answer of the registrar's, on the slowest link.
 pub const LOOKUP_WAIT: Duration = Duration::from_secs(15);
 
+/// A restored line has only a mark of its payee. Nobody can pay this key.
+const FORGOTTEN_KEY: DhPublic = DhPublic([0; 32]);
+
+/// Whether `invoice` stands for whomever the payment that it repeats has gone to.
+pub fn names_no_payee(invoice: &Invoice) -> bool {
+    invoice.payee.payment_key == FORGOTTEN_KEY && *invoice == Invoice::unsigned(invoice.payee)
+}
+
 /// The numbers among some payees' texts, and whom they stand for. It holds no lock on the wallet.
 #[derive(Default)]
 pub struct Payees {
     /// With the wallet's link key, by which the registrar knows its customer.
     registrar: Option<(Registrar, Arc<DhKey>)>,
     unanswered: BTreeSet<Number>,
-    /// From the wallet's own file.
+    /// From the wallet's contacts.
     known: BTreeMap<Number, Result<Invoice, LookupError>>,
+    /// The wallets that an earlier order has meant by these numbers.
+    recalled: BTreeMap<Number, Invoice>,
+    /// The id of the payment that is repeated, and the name under which its payee was found.
+    repeated: Option<(u64, Name)>,
     looked_up: BTreeMap<Number, Result<Invoice, LookupError>>,
 }
 
@@ -48,26 +61,45 @@ impl Payees {
     }
 
     pub fn has_numbers(&self) -> bool {
-        self.unanswered.len() + self.known.len() + self.looked_up.len() > 0
+        self.unanswered.len() + self.known.len() + self.recalled.len() + self.looked_up.len() > 0
     }
 
     /// If the payment with this id went to one of the numbers, its repeat has the same payee,
     /// whoever has that number now.
     pub fn recall_payment(&mut self, store: &Store, id: u64) -> Result<(), Error> {
         let stored = store.order(id)?;
-        let sent = stored.as_ref().and_then(|it| it.payment.outgoing());
-        if let Some((number, payee)) = sent.and_then(|it| it.purchase.number.zip(it.payee))
-            && self.unanswered.remove(&number)
-        {
-            self.known.insert(number, Ok(Invoice::unsigned(payee)));
+        let Some(sent) = stored.as_ref().and_then(|it| it.payment.outgoing()) else {
+            return Ok(());
+        };
+        let key = sent.payee.map_or(FORGOTTEN_KEY, |it| it.payment_key);
+        self.repeated = sent.purchase.payee_name.clone().map(|it| (id, it.name));
+        self.recall(store, sent.purchase.number.map(|it| (it, key, false)))
+    }
+
+    /// Each number stands for the wallet with that payment key, whoever has the number now. Its
+    /// invoice only tells a repeat, and is not to be paid. So a number that may yet be paid, which
+    /// has `true`, is still looked up. It gets the registrar's invoice if that is the same wallet's.
+    pub fn recall(
+        &mut self,
+        store: &Store,
+        meant: impl IntoIterator<Item = (Number, DhPublic, bool)>,
+    ) -> Result<(), Error> {
+        let mut stand_in: Payee = store.account()?.invoice().payee;
+        let mut due = BTreeSet::new();
+        for (number, key, is_due) in meant {
+            if self.unanswered.contains(&number) {
+                stand_in.payment_key = key;
+                self.recalled.insert(number, Invoice::unsigned(stand_in));
+                due.extend(is_due.then_some(number));
+            }
         }
+        self.unanswered.retain(|it| due.contains(it) || !self.recalled.contains_key(it));
         Ok(())
     }
 
-    /// Has the recalled numbers looked up too. One that the registrar no longer gives to that wallet
-    /// keeps its recalled invoice, which is unsigned.
-    pub fn recheck(&mut self) {
-        self.unanswered.extend(self.known.keys());
+    /// What has kept the registrar from saying whose that number is, unless it was not asked.
+    pub fn lookup_trouble(&self, number: Number) -> Option<&LookupError> {
+        self.looked_up.get(&number)?.as_ref().err().filter(|it| it.may_pass())
     }
 
     /// In place of [`Self::look_up`]. Tell the user that the numbers were not checked.
@@ -96,16 +128,14 @@ impl Payees {
 
     pub fn invoice(&self, text: &str) -> Result<Invoice, LookupError> {
         let number = self.number(text)?;
-        let found = match (self.known.get(&number), self.looked_up.get(&number)) {
-            (known @ Some(Ok(then)), Some(Ok(now)))
-                if then.payee.payment_key != now.payee.payment_key =>
-            {
-                known
+        let now = self.looked_up.get(&number).or(self.known.get(&number));
+        match (self.recalled.get(&number), now) {
+            (Some(then), Some(Ok(now))) if then.payee.payment_key == now.payee.payment_key => {
+                Ok(now.clone())
             }
-            (known @ Some(_), Some(Err(LookupError::Unlisted(_)))) => known,
-            (known, now) => now.or(known),
-        };
-        found.cloned().unwrap_or(Err(LookupError::NoContact(number)))
+            (Some(then), _) => Ok(then.clone()),
+            (None, now) => now.cloned().unwrap_or(Err(LookupError::NoContact(number))),
+        }
     }
 
     /// `text` is a number, an invoice or a request. If there is a `name`, the number must have it.
@@ -116,10 +146,14 @@ impl Payees {
             false => text.parse().map_err(super::SaleError::from)?,
         };
         match (request.invoice.listing(), name) {
+            (None, Some(name)) if is_number => match &self.repeated {
+                Some((id, paid)) if !paid.fits(name) => Err(Error::IdTaken(*id)),
+                _ => Ok(request),
+            },
             (Some(it), Some(name)) if !it.name().fits(name) => {
                 Err(LookupError::OtherName(it.number(), it.name().clone()).into())
             }
-            (None, Some(_)) if !is_number => Err(LookupError::NoNumber.into()),
+            (None, Some(_)) => Err(LookupError::NoNumber.into()),
             _ => Ok(request),
         }
     }

@@ -6,6 +6,7 @@ use tallyfern_wire::invoice::Invoice;
 use tallyfern_wire::sale::Bill;
 use tallyfern_wire::{Amount, codec};
 
+use super::store::ALL_DRAWN;
 use super::{Address, Error, Phone, Problem, Transfer, TransferStatus};
 use crate::records::home::Line;
 use crate::records::ids::OrderId;
@@ -99,13 +100,18 @@ impl Intent {
         own_id(Secret(digest("drawn order", &[&self.encode()])))
     }
 
+    /// Whether a line with these terms may have an id that 0.6.2 has drawn.
+    pub(super) fn may_be_drawn(&self, is_told: impl Fn(OrderId) -> bool) -> bool {
+        !is_told(ALL_DRAWN) || is_told(self.order_id(self.stand_in()))
+    }
+
     /// What [`Self::paid`] gives for an equal payment.
     fn as_paid(&self) -> Option<Self> {
         let Kind::Pay { ref payee, amount, ref memo } = self.0 else { return None };
         Some(Self(Kind::Paid { payee: PayeeMark::of_key(payee), amount, memo: memo.clone() }))
     }
 
-    fn order_id(&self, id: u64) -> OrderId {
+    pub(super) fn order_id(&self, id: u64) -> OrderId {
         match self.0 {
             Kind::Withdraw { .. } => OrderId::Withdrawal(id),
             _ => OrderId::Payment(id),
@@ -139,20 +145,23 @@ impl Phone {
     /// the words and the terms, so any wallet that has the order knows it again.
     pub fn id_for(&mut self, intent: &Intent) -> Result<OwnId, Error> {
         self.wallet.check_writer()?;
-        let noted = self.store.noted(intent)?;
         let id_of = |attempt| self.id_of_try(intent, attempt);
         if let Kind::Faucet { .. } = intent.0 {
-            let noted = noted.or(self.store.past_faucet_id(intent)?);
+            let noted = self.store.noted(intent)?.or(self.store.past_faucet_id(intent)?);
             let id = noted.unwrap_or_else(|| id_of(0));
             return self.store.note(intent, id).map(|()| OwnId { id, is_taken: noted.is_some() });
         }
+        let is_told = self.store.past_ids()?.finder();
+        if intent.as_paid().as_ref().unwrap_or(intent).may_be_drawn(&is_told) {
+            self.store.note_drawn_orders()?;
+        }
+        let noted = self.store.noted(intent)?;
         let drawn = intent.as_paid().map_or(Ok(None), |it| self.store.noted(&it))?;
         for id in noted.into_iter().chain(drawn) {
             if self.is_live(intent, id)? == Some(true) {
                 return Ok(OwnId { id, is_taken: true });
             }
         }
-        let is_told = self.store.past_ids()?.finder();
         let is_past = |id| is_told(intent.order_id(id));
         let stand_in = intent.as_paid().as_ref().unwrap_or(intent).stand_in();
         let is_forgotten = noted.or(drawn).is_none() && self.is_live(intent, id_of(0))?.is_none();

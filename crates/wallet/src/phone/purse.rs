@@ -3,8 +3,8 @@
 use tallyfern_wire::Amount;
 use tallyfern_wire::purse::SealedTender;
 
-use super::{Entry, Error, PaymentStatus, PaymentSummary, Phone, Store};
-use crate::{Accepted, Direction, Order, OutgoingStage, PaidInNotes, PurseError, PurseWish, Span};
+use super::{Error, PaymentStatus, PaymentSummary, Phone, Store};
+use crate::{Accepted, Order, PaidInNotes, PurseError, PurseWish, Span};
 
 const UNSUBMITTED: &str = "its relay has yet to hear of the sale, from this wallet or its payee";
 const RESTORED: &str = "its notes are from before a restore. Unless the lost phone submitted them, only their code collects them";
@@ -12,25 +12,6 @@ const WITHHELD: &str =
     "it is withheld. Its notes come back at their cutoff, unless its payee collects them";
 
 impl Store {
-    /// For lines that a user is to see. A withheld sale's notes are `queued`, as the sale is.
-    pub fn show_withheld<'a>(
-        &self,
-        entries: impl IntoIterator<Item = &'a mut Entry>,
-    ) -> Result<(), Error> {
-        let held_note = |entry: &'a mut Entry| match &mut entry.payment.direction {
-            Direction::Outgoing(it) if it.is_note() && it.stage == OutgoingStage::Saved => Some(it),
-            _ => None,
-        };
-        let mut notes = entries.into_iter().filter_map(held_note).peekable();
-        if notes.peek().is_some() {
-            let wallet = self.account()?;
-            notes
-                .filter(|it| wallet.is_withheld(it.id))
-                .for_each(|it| it.stage = OutgoingStage::Queued);
-        }
-        Ok(())
-    }
-
     /// How the payment that was ordered under `id` stands. A sale in notes is one payment here.
     pub fn payment_as_ordered(&self, id: u64) -> Result<Option<PaymentSummary>, Error> {
         use PaymentStatus::{Delivered, Elsewhere, Overdue, Queued, Saved};

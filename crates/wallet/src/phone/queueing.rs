@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use tallyfern_wire::Amount;
 use tallyfern_wire::sale::Bill;
 
-use super::{Error, Phone};
+use super::{Error, Phone, names_no_payee};
 use crate::records::address::Address;
 use crate::records::coins::{Payout, Wish};
 use crate::records::doubt::AskedId;
@@ -129,6 +129,7 @@ fn check_is_repeat(sent: &Outgoing, order: &Order) -> Result<(), Error> {
         && sent.purchase.slip.bill().map(Bill::identity)
             == order.invoice.bill().map(Bill::identity);
     match sent.is_to(&order.invoice.payee) {
+        _ if has_same_terms && names_no_payee(&order.invoice) => Ok(()),
         Some(true) if has_same_terms => Ok(()),
         None if has_same_terms => Err(Error::IdUnchecked(order.id)),
         _ => Err(Error::IdTaken(order.id)),

@@ -11,6 +11,7 @@ use crate::records::payment::{Direction, Payment};
 
 /// Why a payment was declined.
 pub const DECLINED: &str = "its payee has another payment for that order";
+const OUTWAITS_PASS: &str = "it waits until this wallet's limit for a day has room for it";
 const CALLED_OFF: &str = "the next sync calls it off, unless its relay had saved it already";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -143,6 +144,9 @@ impl From<Entry> for PaymentSummary {
                     }
                     _ if sent.is_cancelling() => (0, sent.handling.called_off().map(stopped)),
                     _ if sent.is_being_called_off() => (sent.fee, Some(CALLED_OFF.into())),
+                    OutgoingStage::Queued if sent.handling.is_outwaiting_pass() => {
+                        (sent.fee, Some(OUTWAITS_PASS.into()))
+                    }
                     _ => (sent.fee, None),
                 };
                 (sent.status(), sent.face, fee, sent.memo, reason)

@@ -17,6 +17,12 @@ pub fn keystore(dir: &Path) -> Arc<dyn Keystore> {
     Arc::new(FolderKeystore::new(dir))
 }
 
+/// By this thread, from any file.
+pub fn bytes_read() -> u64 {
+    let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+    counts.split_whitespace().nth(1).unwrap().parse().unwrap()
+}
+
 impl Store {
     pub(in crate::phone) fn write(
         &mut self,

@@ -80,8 +80,12 @@ impl BackupsQuery<'_> {
                     || session.inbox.has_more()
                     || self.incoming.iter().any(|got| !got.guarded && !got.settled)
                     || self.is_sending_dockets()
-                    // One that has lapsed waits for a page.
-                    || self.outgoing.iter().any(|sent| sent.is_queued() && !sent.has_lapsed())
+                    // One that has lapsed waits for a page, and so may one that has no place.
+                    || self.outgoing.iter().any(|sent| {
+                        sent.is_queued()
+                            && !sent.has_lapsed()
+                            && !session.offers.delays().hold_back(sent)
+                    })
             };
             session.offers.has_more_outcomes()
                 || (self.link.slow_round_trip_ms().is_some() && has_work() && !self.is_diary_full())

@@ -138,9 +138,11 @@ impl<'a> PaymentsQuery<'a> {
     }
 
     fn is_put_aside(&self, sent: &Outgoing) -> bool {
-        self.link
-            .session()
-            .is_some_and(|it| it.offers.is_put_aside(&sent.face.hash, self.context.now_ms()))
+        self.link.session().is_some_and(|it| {
+            it.offers.is_put_aside(&sent.face.hash, self.context.now_ms())
+                || (it.offers.delays().hold_back_for_pass(sent)
+                    && !it.offers.is_of_this_session(&sent.face.hash))
+        })
     }
 
     pub fn start_of_life(&self, hash: &PaymentHash, reckoning: Reckoning) -> Option<Height> {
@@ -169,12 +171,17 @@ impl<'a> PaymentsQuery<'a> {
                 && !offered.contains(&sent.face.hash)
                 && self.context.timeliness(sent, is_welcomed) == Timeliness::Unknown
         };
+        let is_delayed = |sent: &Outgoing| {
+            self.link.session().is_some_and(|it| it.offers.delays().hold_back(sent))
+                && !offered.contains(&sent.face.hash)
+        };
         let unproposed = |sent: &Outgoing| {
             self.channels.is_unsigned(sent)
                 && sent.outcome.is_none()
                 && sent.line == home.line
                 && !sent.is_being_called_off()
                 && !self.is_put_aside(sent)
+                && !is_delayed(sent)
                 && !awaits_date(sent)
         };
         let (offered, waiting): (Vec<_>, Vec<_>) =

@@ -14,6 +14,8 @@ use crate::records::clocks::Elapsed;
 use crate::records::stamp::Stamp;
 
 const DAY: Duration = Duration::from_secs(86_400);
+/// A day until its first offer, one for the limit to pass, and one for its wallet to come back.
+const WITH_A_WAIT_FOR_THE_PASS: Duration = DAY.saturating_mul(3);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Wishes {
@@ -40,6 +42,19 @@ pub(crate) struct Handling {
     /// The payment's first turn.
     #[serde(with = "upgrade::added_since_0_9")]
     queued: Option<Box<Stamp>>,
+    #[serde(with = "upgrade::added_since_0_9")]
+    at_days_limit: AtDaysLimit,
+}
+
+/// What becomes of a payment that does not fit into what its pass has left for the day.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum AtDaysLimit {
+    /// Its payer hears at once, and may pay in another way.
+    #[default]
+    IsRejected,
+    /// A batch is taken whole, so its rows wait.
+    WillWait,
+    Waits,
 }
 
 /// Whether a queued payment may still be sent.
@@ -81,7 +96,8 @@ impl Handling {
             (None, None) => (0, Elapsed::Measured(0)),
         };
         let is_over = |waited_ms, date: Date| {
-            Duration::from_millis(waited_ms) > self.send_within.unwrap_or(DAY)
+            let usual = if self.is_outwaiting_pass() { WITH_A_WAIT_FOR_THE_PASS } else { DAY };
+            Duration::from_millis(waited_ms) > self.send_within.unwrap_or(usual)
                 || bill.is_some_and(|it| it.has_expired(date.moment()))
         };
         let needs_date = !waited.is_measured() || bill.is_some_and(|it| it.expires().is_some());
@@ -94,6 +110,23 @@ impl Handling {
         } else {
             Timeliness::InTime
         }
+    }
+
+    pub fn let_outwait_pass(&mut self) {
+        self.at_days_limit = AtDaysLimit::WillWait;
+    }
+
+    pub fn may_outwait_pass(&self) -> bool {
+        self.at_days_limit != AtDaysLimit::IsRejected
+    }
+
+    pub fn outwait_pass(&mut self) {
+        self.at_days_limit = AtDaysLimit::Waits;
+    }
+
+    /// Whether the pass has ever held it up.
+    pub fn is_outwaiting_pass(&self) -> bool {
+        self.at_days_limit == AtDaysLimit::Waits
     }
 
     pub fn has_begun_wait(&self) -> bool {

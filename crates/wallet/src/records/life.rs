@@ -175,9 +175,19 @@ impl Life {
 }
 
 /// `life` counts to the expiry. The payee bears the loss if it is too short, so the longer wish holds.
-pub(crate) fn lengthened(life: Height, invoice: &Invoice, directory: &Directory) -> Height {
+fn lengthened(life: Height, invoice: &Invoice, directory: &Directory) -> Height {
     let asked = directory.blocks_asked_by(invoice);
     asked.map_or(life, |it| life.max(it + directory.margins.cutoff_blocks()))
+}
+
+impl Expiry {
+    /// A payment gets the longer of its payer's time and the one that `invoice` asks for.
+    pub(crate) fn lengthened_for(self, invoice: &Invoice, directory: &Directory) -> Self {
+        match self {
+            Self::After(life) => Self::After(lengthened(life, invoice, directory)),
+            Self::At(_) => self,
+        }
+    }
 }
 
 /// The blocks that a payee's invoices name, if it wants `span` to collect in.

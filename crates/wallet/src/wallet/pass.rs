@@ -39,6 +39,13 @@ impl Wallet {
         Some(pass.day_limit.saturating_sub(used))
     }
 
+    /// Whether the relay has just said that a queued payment must wait for the day's limit.
+    pub fn is_outbox_over_days_limit(&self) -> bool {
+        let delays = self.parts.link.session().map(|it| it.offers.delays());
+        let mut queued = self.parts.outgoing.iter().filter(|it| it.is_queued());
+        delays.is_some_and(|delays| queued.any(|it| delays.hold_back_for_pass(it)))
+    }
+
     /// Whether its relay would let a purse have `amount` on any day, as of the last sync.
     pub fn check_pass_for_purse(&self, amount: Amount) -> Result<(), PurseError> {
         let Some(pass) = self.pass().filter(|_| amount > 0) else { return Ok(()) };

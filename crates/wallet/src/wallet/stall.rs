@@ -1,5 +1,7 @@
 //! The calls for a sale with little coverage: cancelling, tickets and accepting.
 
+use std::collections::BTreeSet;
+
 use tallyfern_wire::PaymentHash;
 use tallyfern_wire::deadlines::DEFAULT_EXPIRY_BLOCKS;
 use tallyfern_wire::payment::ticket::PaymentTicket;
@@ -9,9 +11,10 @@ use crate::records::accepted::{AcceptError, Accepted, USUAL_LEAST_BLOCKS};
 use crate::records::calendar::Date;
 use crate::records::clocks::Boot;
 use crate::records::custody::ReadOnly;
-use crate::records::handling::Wishes;
+use crate::records::handling::{Handling, Wishes};
 use crate::records::incoming::Incoming;
 use crate::records::life::Span;
+use crate::records::outgoing::Outgoing;
 use crate::wallet::Wallet;
 
 impl Wallet {
@@ -30,6 +33,15 @@ impl Wallet {
             .outgoing
             .handle(|it| it.id == id && it.is_undecided() && !it.is_note(), |it| it.wish(wishes));
         Ok(())
+    }
+
+    /// These new orders wait for the pass's limit for a day, where others are rejected.
+    pub fn let_outwait_pass(&mut self, ids: &BTreeSet<u64>) {
+        let is_named = |it: &Outgoing| ids.contains(&it.id) && it.is_queued();
+        self.parts.outgoing.handle(
+            |it| is_named(it) && !it.handling.may_outwait_pass(),
+            Handling::let_outwait_pass,
+        );
     }
 
     /// Whether the relay has been asked for a ticket, and is still waited for.

@@ -3,6 +3,7 @@
 mod backups;
 mod day;
 mod doubts;
+mod editions;
 mod large;
 mod restores;
 pub mod rig;

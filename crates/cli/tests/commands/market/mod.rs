@@ -12,6 +12,7 @@ pub mod numbers;
 mod old_offices;
 mod orders;
 mod passes;
+mod payrolls;
 mod repeats;
 pub mod rig;
 mod second_thoughts;
@@ -19,6 +20,7 @@ mod sleepers;
 mod statements;
 mod tickets;
 mod tokens;
+mod views;
 mod wrong_clocks;
 
 use self::rig::Market;

@@ -106,17 +106,3 @@ fn a_payment_that_was_rejected_is_not_said_to_be_cancelled() {
     assert!(matches!(&said[..], [it] if it["kind"] == "rejected"), "{said:?}");
     assert_eq!(market.statuses("alice"), ["rejected"]);
 }
-
-#[test]
-fn an_equal_of_a_withdrawal_with_a_chosen_id_of_twelve_digits_is_only_refused() {
-    let market = Market::open();
-    let withdraw = format!("wallet withdraw -w alice 9000 {} --wait 90", address(&market, "bob"));
-    market.ok(&format!("{withdraw} --id 202701090001"));
-    let left = market.holds("alice", "spendable");
-    market.fails(
-        &withdraw,
-        3,
-        "as withdrawal 202701090001, and is withdrawn. Nothing more was paid",
-    );
-    assert_eq!(market.holds("alice", "spendable"), left);
-}

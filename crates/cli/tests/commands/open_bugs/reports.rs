@@ -2,26 +2,7 @@
 
 use serde_json::Value;
 
-use super::field;
-use crate::market::rig::Market;
 use crate::rig::{Rehearsal, eventually};
-
-#[test]
-#[should_panic = "her notes hide payments"]
-fn support_sees_a_customers_payments_beside_her_purse() {
-    let market = Market::open();
-    market.ok("wallet purse -w alice --keep 5000 --wait 90");
-    let bob = market.invoice("bob");
-    // With 20, they all show only if no note takes a place.
-    let mut held = Vec::from_iter((1..=20).map(|id| {
-        let line = format!("wallet pay -w alice {bob} 1000 --id {id} --wait 90");
-        field(&market, &line, "saved", "reference")
-    }));
-    let code = field(&market, "wallet support-code -w alice", "support_code", "code");
-    let shown = eventually(|| market.feed(&format!("support {code}"), ""));
-    held.retain(|it| !shown.contains(it.as_str().unwrap()));
-    assert!(held.is_empty(), "her notes hide payments: {shown}");
-}
 
 #[test]
 #[should_panic = "the funds are booked as earnings"]

@@ -143,11 +143,14 @@ impl Payments {
         self.index.unspent_notes_of(payer)
     }
 
+    pub fn unspent_notes(&self, payer: PhoneId) -> impl Iterator<Item = &Payment> {
+        self.index.unspent_notes().of(&payer).filter_map(|hash| self.table.get(hash))
+    }
+
     /// The amounts of the unspent notes in one of its purses.
     pub fn notes_in(&self, payer: PhoneId, purse: VerifyKey) -> impl Iterator<Item = Amount> {
-        let notes = self.index.unspent_notes().of(&payer).filter_map(|hash| self.table.get(hash));
         let is_in = move |it: &&Payment| it.unspent_note().is_some_and(|it| it.purse == purse);
-        notes.filter(is_in).map(|it| it.face.amount)
+        self.unspent_notes(payer).filter(is_in).map(|it| it.face.amount)
     }
 
     /// Whether its payments go behind others in outboxes and mailboxes.

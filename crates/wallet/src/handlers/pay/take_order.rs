@@ -14,9 +14,8 @@ use crate::borrows::TakeOrderHandler;
 use crate::io::Event;
 use crate::parts::payer::Terms;
 use crate::records::coins::{OVERTAKEN, OwnCoin, Wish, largest};
-use crate::records::life::lengthened;
 use crate::records::orders::{FundsError, MAX_COINS, Order, PayError};
-use crate::records::outgoing::{Expiry, Sealing};
+use crate::records::outgoing::Sealing;
 use crate::records::purchase::Purchase;
 
 impl TakeOrderHandler<'_> {
@@ -94,12 +93,7 @@ impl TakeOrderHandler<'_> {
         let seal = |order: &Order| {
             let ephemeral = self.effects.draw();
             let secret = PaymentSecret::for_payer(&DhKey::new(ephemeral), &order.invoice.payee)?;
-            let expiry = match order.expiry {
-                Expiry::After(life) => {
-                    Expiry::After(lengthened(life, &order.invoice, &self.directory))
-                }
-                fixed => fixed,
-            };
+            let expiry = order.expiry.lengthened_for(&order.invoice, &self.directory);
             Some(Sealing { expiry, ephemeral, secret })
         };
         let sealings: Option<Vec<_>> = orders.iter().map(seal).collect();

@@ -114,9 +114,11 @@ impl Connection {
         self.quickest_pong_ms.map_or(self.first_round_trip_ms, |ms| ms.min(self.dial_took_ms))
     }
 
-    /// What to allow for a round trip. Pongs are small, so the dial knows a narrow link better.
+    /// What to allow for a round trip. Pongs are small, so the dial knows a narrow link better,
+    /// unless a batch of offers has been timed since.
     pub fn allowed_round_trip_ms(&self) -> u64 {
-        self.round_trip_ms().max(self.dial_took_ms / 2)
+        let is_wide = self.session.offers.have_shown_wide_link();
+        self.round_trip_ms().max(if is_wide { 0 } else { self.dial_took_ms / 2 })
     }
 
     pub fn is_slow(&self) -> bool {

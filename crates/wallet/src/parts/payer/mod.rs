@@ -2,6 +2,7 @@
 //!
 //! A step that the user is to be shown gives its event, so that no stage changes in silence.
 
+pub(crate) mod delays;
 pub(crate) mod early;
 pub(crate) mod lookups;
 pub(crate) mod offers;
@@ -189,6 +190,13 @@ impl OutgoingPayments {
     /// Changes what is to be done with the payments that pass `test`.
     pub fn handle(&mut self, test: impl Fn(&Outgoing) -> bool, change: impl Fn(&mut Handling)) {
         self.select(test).iter().for_each(|hash| change(&mut self.selected(hash).handling));
+    }
+
+    /// For the payments that pass `test`. Tells whether the wait of any begins now.
+    pub fn outwait_pass(&mut self, test: impl Fn(&Outgoing) -> bool) -> bool {
+        let new = self.select(|it| test(it) && !it.handling.is_outwaiting_pass());
+        new.iter().for_each(|hash| self.selected(hash).handling.outwait_pass());
+        !new.is_empty()
     }
 
     pub fn keep_ticket(&mut self, hash: &PaymentHash, ticket: PaymentTicket) {

@@ -8,6 +8,7 @@ use tallyfern_wire::{Height, PaymentHash};
 
 use crate::invariants::{Broken, holds};
 use crate::parts::payer::OutgoingPayments;
+use crate::parts::payer::delays::Delays;
 use crate::parts::payer::pace::Pace;
 
 /// No more fit a hello of one datagram.
@@ -24,6 +25,7 @@ pub(crate) struct Offers {
     /// Their payees' relay has ended, and no record tells of a move. Each is offered again at its time.
     /// The height is its first offer's expiry.
     put_aside: BTreeMap<PaymentHash, (u64, Height)>,
+    delays: Delays,
     /// The relay has outcomes that it has yet to tell.
     has_more_outcomes: bool,
     /// The standing holds whose outcome it has told in this session.
@@ -62,6 +64,10 @@ impl Offers {
     /// How many may stand.
     pub fn most(&self, dial_took_ms: u64, has_letters: bool) -> usize {
         self.pace.most(dial_took_ms, has_letters, self.is_updating)
+    }
+
+    pub fn have_shown_wide_link(&self) -> bool {
+        self.pace.is_wide()
     }
 
     pub fn give_way_until(&mut self, at_ms: u64) {
@@ -123,6 +129,14 @@ impl Offers {
 
     pub fn next_return_ms(&self, now_ms: u64) -> Option<u64> {
         self.put_aside.values().map(|it| it.0).filter(|&until_ms| now_ms < until_ms).min()
+    }
+
+    pub fn delays(&self) -> &Delays {
+        &self.delays
+    }
+
+    pub fn delays_mut(&mut self) -> &mut Delays {
+        &mut self.delays
     }
 
     pub fn on_step_answered(&mut self) {

@@ -42,6 +42,11 @@ impl Pace {
         if gives_way && dial_took_ms >= NARROW_DIAL_MS { most / BESIDE_LETTERS } else { most }
     }
 
+    /// Whether a batch has been timed at the most that may stand.
+    pub fn is_wide(&self) -> bool {
+        self.offers == Some(MAX_BATCH)
+    }
+
     pub fn on_dial(&mut self, offers: usize) {
         self.early = offers;
     }

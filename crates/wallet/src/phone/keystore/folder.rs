@@ -100,14 +100,15 @@ impl FolderKeystore {
 
     /// It appears whole, and at its full length.
     fn make_file(&self, path: &Path, mark: Mark) -> io::Result<()> {
+        let path = tallyfern_wire::files::behind_links(path)?;
         let draft = path.with_extension("new");
         let file =
             File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
         let first = Record { count: 0, mark, birth: Birth::of(&file)? }.page();
         file.write_all_at(&[first, vec![0; PAGE_BYTES]].concat(), 0)?;
         file.sync_all()?;
-        fs::rename(draft, path)?;
-        tallyfern_wire::files::sync_path(&self.0)
+        fs::rename(draft, &path)?;
+        tallyfern_wire::files::sync_path(&path.with_file_name(""))
     }
 }
 

@@ -8,6 +8,7 @@ use crate::parts::diary::retelling::{Portion, Retelling};
 use crate::parts::diary::suspects::SuspectNotes;
 use crate::phone;
 use crate::phone::orders::OWN_IDS;
+use crate::phone::store::ALL_DRAWN;
 use crate::phone::{Books, Error, HistoryLine, Intent, Store, TransferStatus};
 use crate::records::ids::{IdSet, OrderId};
 use crate::wallet::Wallet;
@@ -24,6 +25,8 @@ impl Retelling {
         let entry_of = |ids: IdSet| Vec::from_iter((!ids.is_empty()).then_some(Entry::Ids(ids)));
         Ok(match self {
             Self::Ids { before, lines_before } => {
+                let has_all_drawn = store.past_ids()?.contains(ALL_DRAWN);
+                let second_id = |line: &HistoryLine| second_id(line, has_all_drawn);
                 let (mut lines, mut next) = finished_lines(store, before, portion.ids)?;
                 if lines.iter().any(|it| second_id(it).is_some()) {
                     (lines, next) = finished_lines(store, before, portion.ids / 2)?;
@@ -105,9 +108,13 @@ fn id_of(line: &HistoryLine) -> Option<OrderId> {
 }
 
 /// What an equal order needs to know of one that came with no id.
-fn second_id(line: &HistoryLine) -> Option<OrderId> {
+fn second_id(line: &HistoryLine, has_all_drawn: bool) -> Option<OrderId> {
     let id = id_of(line).map(OrderId::number).filter(|it| OWN_IDS.contains(it))?;
-    if has_failed(line) { Some(OrderId::Failed(id)) } else { stand_in(line) }
+    if has_failed(line) {
+        Some(OrderId::Failed(id))
+    } else {
+        stand_in(line).filter(|_| !has_all_drawn)
+    }
 }
 
 fn has_failed(line: &HistoryLine) -> bool {

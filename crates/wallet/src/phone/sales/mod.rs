@@ -218,6 +218,7 @@ impl Store {
         for sent in outgoing(&lines) {
             lines.extend(self.about(&Topic::Refund(sent.face.hash.reference()))?);
         }
+        self.show_withheld(&mut lines).map_err(|it| self.error(it))?;
         let note = outgoing(&lines).into_iter().find(|it| it.is_note() && it.is_undecided());
         let mut report = OrderReport::new(bill.clone(), lines, None, self.likely_date()?);
         if let Some(note) = note.filter(|_| report.state == OrderState::Sent && report.paid == 0)

@@ -126,7 +126,10 @@ impl Phone {
         order: RefundOrder,
         approve: impl FnOnce(u64, Amount) -> Result<(), E>,
     ) -> Result<Refund, E> {
-        let (sale, expiry, is_rest) = (order.sale, order.expiry, order.amount.is_none());
+        let (sale, is_rest) = (order.sale, order.amount.is_none());
+        // Of her invoice only the payee and her time count: a refund pays no order.
+        let asked = |it| order.expiry.lengthened_for(it, self.directory());
+        let expiry = order.to.as_ref().map_or(order.expiry, asked);
         let (refund @ Refund { id, amount, .. }, invoice) = self.plan_refund(order)?;
         if !refund.is_repeat {
             let permit = self.check_ids([AskedId::Refund(id)])?;

@@ -7,8 +7,8 @@ use rusqlite::{Params, Row, params};
 use super::sealing::Place;
 use super::tally::{Table, Writing};
 use super::{Entry, Selection, Store, at};
-use crate::Turn;
 use crate::phone::{Books, Error, Keystore, Problem, Transfer, TransferStatus};
+use crate::{Direction, OutgoingStage, Turn};
 
 pub const SCHEMA: &str = "
     CREATE TABLE transfers (
@@ -120,7 +120,6 @@ impl Store {
         limit: u32,
     ) -> Result<Vec<HistoryLine>, Error> {
         let (mut lines, mut wallet) = (self.history(before, limit)?, self.wallet_on(keystore)?);
-        self.show_withheld(lines.iter_mut().filter_map(HistoryLine::payment_mut))?;
         if wallet.parts.ownership.is_disowned {
             let mut turn = Turn { account: Some(Vec::new()), ..Turn::default() };
             let created_ms = lines.first().map_or(0, HistoryLine::created_ms);
@@ -133,6 +132,26 @@ impl Store {
             lines.truncate(limit as usize);
         }
         Ok(lines)
+    }
+
+    /// Every reader that gives lines to a user calls it. A withheld sale's notes are `queued`, as the
+    /// sale is.
+    pub(in crate::phone) fn show_withheld<'a>(
+        &self,
+        entries: impl IntoIterator<Item = &'a mut Entry>,
+    ) -> Result<(), Problem> {
+        let held_note = |entry: &'a mut Entry| match &mut entry.payment.direction {
+            Direction::Outgoing(it) if it.is_note() && it.stage == OutgoingStage::Saved => Some(it),
+            _ => None,
+        };
+        let mut notes = entries.into_iter().filter_map(held_note).peekable();
+        if notes.peek().is_some() {
+            let wallet = self.wallet_with(Vec::new())?;
+            notes
+                .filter(|it| wallet.is_withheld(it.id))
+                .for_each(|it| it.stage = OutgoingStage::Queued);
+        }
+        Ok(())
     }
 
     /// As [`Self::history`], with only the payments.

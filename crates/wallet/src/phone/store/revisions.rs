@@ -194,7 +194,9 @@ impl Store {
                 career.worths.push((since_ms, Worth::default()));
             }
             let filter = format!("WHERE created_ms >= ?1 OR {REVISED_SINCE}");
-            let payments = self.entries(&filter, from)?.into_iter().map(HistoryLine::Payment);
+            let mut payments = self.entries(&filter, from)?;
+            self.show_withheld(&mut payments)?;
+            let payments = payments.into_iter().map(HistoryLine::Payment);
             let transfer = |(created_ms, transfer)| HistoryLine::Transfer { created_ms, transfer };
             for line in payments.chain(self.transfers(&filter, from)?.into_iter().map(transfer)) {
                 let career = all.entry(line.number()).or_default();

@@ -51,6 +51,7 @@ impl Store {
             }
             lines.sort_by_key(|line| std::cmp::Reverse(line.number()));
             lines.truncate(limit as usize);
+            self.show_withheld(lines.iter_mut().filter_map(HistoryLine::payment_mut))?;
             Ok(lines)
         })
     }
@@ -114,13 +115,8 @@ impl Store {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::phone::tests::{Rig, turn};
+    use crate::phone::tests::{Rig, bytes_read, turn};
     use crate::{Payment, Turn};
-
-    fn bytes_read() -> u64 {
-        let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
-        counts.split_whitespace().nth(1).unwrap().parse().unwrap()
-    }
 
     #[test]
     fn a_page_of_a_long_history_reads_little_more_than_a_page_of_a_short_one() {

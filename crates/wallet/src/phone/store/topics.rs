@@ -129,9 +129,10 @@ impl Store {
 
     /// The payment with this reference, sent or received. Of one that has come again, the latest line.
     pub fn payment(&self, reference: Reference) -> Result<Option<Entry>, Error> {
-        match self.about(&Topic::Received(reference))?.pop() {
-            None => Ok(self.about(&Topic::Sent(reference))?.pop()),
-            found => Ok(found),
-        }
+        let mut found = match self.about(&Topic::Received(reference))?.pop() {
+            None => self.about(&Topic::Sent(reference))?.pop(),
+            found => found,
+        };
+        at(&self.path, || self.show_withheld(&mut found)).map(|()| found)
     }
 }

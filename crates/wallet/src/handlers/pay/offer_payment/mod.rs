@@ -25,11 +25,18 @@ pub(crate) const MARKED: &str = "marked label key";
 /// Between the offers of a payment whose payee has yet to move.
 const MOVE_PAUSE_MS: u64 = 10_000;
 const PAYEE_IS_MOVING: &str = "a payee's relay has been retired, so its payment stays in the outbox until that wallet has moved";
+const ROWS_WAIT: &str =
+    "some rows of a batch stay in the outbox until this wallet's limit for a day has room for them";
 
 impl OfferPaymentHandler<'_> {
     pub fn offer_payments(&mut self) {
         let now_ms = self.context.now_ms();
         if let Some(at_ms) = self.link.session().and_then(|it| it.offers.next_return_ms(now_ms)) {
+            self.effects.is_due(self.context, at_ms);
+        }
+        if let Some(at_ms) =
+            self.link.session_mut().and_then(|it| it.offers.delays_mut().lift(now_ms))
+        {
             self.effects.is_due(self.context, at_ms);
         }
         if self.gives_way_to_letters() {
@@ -234,9 +241,27 @@ impl OfferPaymentHandler<'_> {
         if !self.channels.is_locked(&hash)
             && self.link.talk().offers.forget(&hash)
             && !(reason == Rejection::RetiredRelay && self.await_payees_move(&hash))
+            && !self.await_limit(&hash, reason)
         {
             self.outgoing.end_unsaved(&hash, reason, self.effects);
         }
+    }
+
+    /// Tells whether the payment stays queued, as the limit that it has met passes by itself.
+    fn await_limit(&mut self, hash: &PaymentHash, reason: Rejection) -> bool {
+        let Some(sent) = self.outgoing.get(hash) else { return false };
+        let delays = self.link.talk().offers.delays_mut();
+        let (was_held_back, now_ms) = (delays.hold_back_for_pass(sent), self.context.now_ms());
+        if !delays.begin(sent, reason, now_ms) {
+            return false;
+        }
+        if delays.hold_back_for_pass(sent) && !was_held_back {
+            let is_held_back = |it: &Outgoing| it.is_queued() && delays.hold_back_for_pass(it);
+            if self.outgoing.outwait_pass(is_held_back) {
+                self.effects.emit(Event::Delayed(ROWS_WAIT.into()));
+            }
+        }
+        true
     }
 
     /// Tells whether the payment stays queued. It does for as long as the relay would have held it.

@@ -1,12 +1,15 @@
 //! 0.6.2 drew the id of an order that had none, so only its terms tell an equal order.
 
 use tallyfern_wire::Reference;
+use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::phone::Rejection;
 use tallyfern_wire::sale::{Details, Moment, Slip};
 
 use super::*;
-use crate::phone::Intent;
-use crate::phone::OwnId;
+use crate::AskedId;
+use crate::phone::store::Booked;
+use crate::phone::tests::bytes_read;
+use crate::phone::{Address, Intent, OwnId, Transfer};
 use crate::records::outgoing::PayeeMark;
 use crate::records::purchase::Purchase;
 
@@ -72,10 +75,53 @@ fn a_restored_refund_is_no_equal_of_a_plain_payment() {
     assert_stops_no_plain_payment_after_a_restore(Details { refund_of, ..Details::default() });
 }
 
+/// Does all that ordering does but for the line, which takes a channel.
+fn admit(rig: &mut Rig, id: AskedId) {
+    let permit = rig.phone.check_ids([id]).unwrap();
+    rig.phone.spend(permit);
+    rig.phone.finish_turn().unwrap();
+}
+
 #[test]
-#[should_panic(expected = "a first payment counts as a repeat")]
 fn a_restored_order_with_a_chosen_id_of_twelve_digits_is_not_compared() {
-    assert_stops_no_plain_payment_after_a_restore(Details::default());
+    let (mut lost, drawn) = (Rig::new(), (123_456_789_012, 400, None));
+    deliver(&mut lost, [drawn.clone()]);
+    admit(&mut lost, AskedId::Payment(202_701_090_001, Some(500)));
+    deliver(&mut lost, [drawn, (202_701_090_001, 500, dated(Details::default()))]);
+    let first = restored(&lost, 2);
+    for mut found in [restored(&first, 2), first] {
+        let mut is_known = |amount| found.phone.id_for(&plain(&lost, amount)).unwrap().is_taken;
+        assert!(is_known(400), "an order of 0.6.2 would be paid again");
+        assert!(!is_known(500), "a first payment counts as a repeat");
+    }
+}
+
+#[test]
+fn a_withdrawal_is_compared_only_if_it_is_older_than_the_first_order_of_this_release() {
+    let (mut rig, to) = (Rig::new(), Address(Secret([2; 32]).identity_key().public()));
+    for (number, id, amount) in [(1, 123_456_789_012, -400), (2, 202_701_090_001, -500)] {
+        let (id, status, to) = (Some(id), TransferStatus::Withdrawn, Some(to.0));
+        let transfers = &[Transfer { number, id, status, amount, fee: 0, to, output: None }];
+        let turn =
+            Turn { directory: Some(rig.phone.directory().clone().into()), ..Turn::default() };
+        rig.phone.store.write(&turn, &Booked { books: None, transfers }, 1).unwrap();
+        admit(&mut rig, AskedId::Withdrawal(202_701_090_001 + 2 * number));
+    }
+    let mut is_known = |amount| rig.phone.id_for(&Intent::withdraw(amount, to)).unwrap().is_taken;
+    assert!(is_known(400) && !is_known(500));
+}
+
+#[test]
+fn an_order_with_no_id_reads_as_little_in_a_long_history_as_in_a_short_one() {
+    let [short, long] = [300, 6000].map(|count| {
+        let mut rig = Rig::new();
+        deliver(&mut rig, (0..count).map(|id| (id, 9, dated(Details::default()))));
+        rig.phone.store = rig.phone.store.reader().unwrap();
+        let (order, before) = (plain(&rig, 500), bytes_read());
+        assert!(!rig.phone.id_for(&order).unwrap().is_taken);
+        bytes_read() - before
+    });
+    assert!(long < 2 * short, "{short} and {long} bytes");
 }
 
 #[test]

@@ -1,0 +1,124 @@
+//! Whom each row of a batch means. A number is tied to a wallet when its batch is first put.
+
+use tallyfern_wallet::phone::{Payees, Store};
+use tallyfern_wire::Amount;
+use tallyfern_wire::crypto::DhPublic;
+use tallyfern_wire::number::Number;
+use tallyfern_wire::request::PaymentRequest;
+use tallyfern_wire::sale::Bill;
+
+use super::{Kept, RowReport};
+use crate::payments::{Status, Terms};
+use crate::{Key, Office, Refusal};
+
+const LEFT: &str =
+    "its number has left the wallet that this batch has for it. Pay the new one in another batch";
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Row {
+    /// What its author would call it: in a file, the spreadsheet's number for it.
+    pub number: usize,
+    pub name: String,
+    pub terms: Terms,
+    payee_number: Option<Number>,
+    check: Check,
+}
+
+/// Whether the registrar vouches for a row's payee. That counts only if the row is to be sent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Check {
+    Passed,
+    /// A slip in a number pays a stranger, so its row must have the name that is registered.
+    OtherName(String),
+    /// Its invoice is only recalled, for this cause.
+    Unvouched(String),
+}
+
+impl Row {
+    pub(crate) fn new(
+        number: usize,
+        payees: &Payees,
+        (to, name): (&str, &str),
+        terms: impl FnOnce(PaymentRequest) -> Result<Terms, Refusal>,
+    ) -> Result<Self, Refusal> {
+        let request = payees.request(to, None)?;
+        let payee_number = Number::is_meant_by(to).then(|| payees.number(to).ok()).flatten();
+        let check = match (request.invoice.listing(), payee_number) {
+            (Some(_), _) if name.trim().is_empty() => {
+                let cause =
+                    "a row with a number needs a name, which is checked against the registrar's";
+                return Err(Refusal::invalid(cause));
+            }
+            (Some(_), _) => (payees.request(to, Some(name)).err())
+                .map_or(Check::Passed, |it| Check::OtherName(it.to_string())),
+            (None, Some(it)) => {
+                Check::Unvouched(payees.lookup_trouble(it).map_or(LEFT.into(), ToString::to_string))
+            }
+            (None, None) => Check::Passed,
+        };
+        Ok(Self { number, name: name.into(), terms: terms(request)?, payee_number, check })
+    }
+
+    /// As [`Refusal::unless_any`]. If any row is faulty, those with another name are listed too.
+    pub(crate) fn unless_any(
+        rows: impl Iterator<Item = (usize, Result<Self, Refusal>)>,
+    ) -> Result<Vec<Self>, Refusal> {
+        let rows = Vec::from_iter(rows);
+        let is_refused = rows.iter().any(|(_, it)| it.is_err());
+        let judge = |row: Self| match &row.check {
+            Check::OtherName(cause) if is_refused => Err(Refusal::invalid(cause)),
+            _ => Ok(row),
+        };
+        Refusal::unless_any(rows.into_iter().map(|(number, it)| (number, it.and_then(judge))))
+    }
+
+    pub(super) fn check_payee(&self) -> Result<(), Refusal> {
+        match &self.check {
+            Check::Passed => Ok(()),
+            Check::OtherName(cause) | Check::Unvouched(cause) => Err(Refusal::invalid(cause)),
+        }
+    }
+
+    pub(super) fn payee(&self) -> Option<(Number, DhPublic)> {
+        Some((self.payee_number?, self.terms.invoice.payee.payment_key))
+    }
+
+    pub(super) fn purpose(&self) -> (Amount, &str, Option<&Bill>) {
+        (self.terms.amount, &self.terms.memo, self.terms.invoice.bill())
+    }
+}
+
+/// A repeat of that batch has the same payees, whoever has their numbers now. The registrar is asked
+/// only about the rows that it may send.
+pub fn recall_payees(
+    office: &Office,
+    store: &Store,
+    (key, resend): (&Key, bool),
+    payees: &mut Payees,
+) -> Result<(), Refusal> {
+    let Some(kept) = office.get::<Kept>(key)? else { return Ok(()) };
+    let reports = kept.report(store, key.clone(), false)?.rows;
+    let (mut meant, has_payees) = (Vec::new(), kept.rows.iter().any(|it| it.payee.is_some()));
+    for (row, report) in kept.rows.iter().zip(&reports) {
+        let is_due = match report.status {
+            Status::Unsent | Status::Unknown => true,
+            Status::Delivered | Status::Cancelled => false,
+            // It may fail before the batch is put.
+            _ => resend,
+        };
+        let payee = if has_payees { row.payee } else { payee_in_history(store, report)? };
+        meant.extend(payee.map(|(number, key)| (number, key, is_due)));
+    }
+    Ok(payees.recall(store, meant)?)
+}
+
+/// For a batch of 0.9.0, only the wallet's own line has it.
+fn payee_in_history(
+    store: &Store,
+    report: &RowReport,
+) -> Result<Option<(Number, DhPublic)>, Refusal> {
+    let Some(id) = report.id else { return Ok(None) };
+    let line = store.order(id)?;
+    let sent = line.as_ref().and_then(|it| it.payment.outgoing());
+    Ok(sent.and_then(|it| Some((it.purchase.number?, it.payee?.payment_key))))
+}
