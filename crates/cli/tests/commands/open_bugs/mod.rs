@@ -2,7 +2,6 @@
 
 mod deploy;
 mod reports;
-mod spellings;
 
 use serde_json::Value;
 
