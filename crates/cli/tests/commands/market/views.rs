@@ -2,9 +2,18 @@
 
 use std::collections::BTreeSet;
 
+use serde_json::Value;
+
 use super::rig::Market;
-use crate::open_bugs::field;
-use crate::rig::eventually;
+use crate::rig::{Shell, eventually};
+
+/// From the first line of this `kind` that the command prints.
+#[track_caller]
+fn field(shell: &Shell, command: &str, kind: &str, name: &str) -> Value {
+    let lines = shell.json(command);
+    let line = lines.iter().find(|it| it["kind"] == kind);
+    line.unwrap_or_else(|| panic!("`{command}` gave no {kind}: {lines:?}"))[name].clone()
+}
 
 #[test]
 fn a_refund_to_an_invoice_gives_its_time_to_collect() {

@@ -238,11 +238,14 @@ impl OfferPaymentHandler<'_> {
     }
 
     pub fn on_rejected(&mut self, hash: PaymentHash, reason: Rejection) {
-        if !self.channels.is_locked(&hash)
-            && self.link.talk().offers.forget(&hash)
-            && !(reason == Rejection::RetiredRelay && self.await_payees_move(&hash))
-            && !self.await_limit(&hash, reason)
-        {
+        if self.channels.is_locked(&hash) || !self.link.talk().offers.forget(&hash) {
+            return;
+        }
+        let stays_queued = match reason {
+            Rejection::RetiredRelay => self.await_payees_move(&hash),
+            _ => self.await_limit(&hash, reason),
+        };
+        if !stays_queued {
             self.outgoing.end_unsaved(&hash, reason, self.effects);
         }
     }
