@@ -64,9 +64,13 @@ impl World {
 
     /// No tower has a page of the wallet's any more, as if its phone had last run before 0.7.0.
     pub fn erase_diary(&mut self, phone: usize) {
-        for kind in ["diary", "dockets"] {
-            self.erase_at_towers([&b"J"[..], &self.diary_name(phone, kind).0].concat());
-        }
+        self.erase_at_towers([&b"J"[..], &self.diary_name(phone, "diary").0].concat());
+        self.erase_dockets(phone);
+    }
+
+    /// As if its phone had last run before 0.10.0.
+    pub fn erase_dockets(&mut self, phone: usize) {
+        self.erase_at_towers([&b"J"[..], &self.diary_name(phone, "dockets").0].concat());
     }
 
     /// As if the phone had been lost before that page left it.

@@ -46,6 +46,8 @@ fn call_it_refunded_after_a_restore(is_paid_on_chain: bool) {
     assert!(say(&mut world.env, RELAY, PHONE, &ToPhone::Verdict(hash, Verdict::Delivered)));
     wait(&mut world, |world| shows(world, PAYEE, is_received));
     lose_phone(&mut world, PAYEE);
+    // The chain alone must do.
+    is_paid_on_chain.then(|| world.erase_dockets(PAYEE));
 
     call_it_refunded(&mut world, hash);
     assert_it_is_kept(&mut world);

@@ -1,5 +1,9 @@
 //! A payer whose wake ends before its payment is saved, and who returns much later.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use tallyfern_sim::cheats::say;
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry, OutgoingStage};
 use tallyfern_wire::backup::Backup;
@@ -111,6 +115,96 @@ fn a_payer_whose_wakes_keep_being_cut_pays_once() {
         let is_delivered = matches!(lines(&world)[..], [OutgoingStage::Delivered { .. }]);
         assert!(is_delivered && paid(&world) == 1, "{case:?}");
     });
+}
+
+/// Each wake comes too late for the last one's offer. Tells whether three of them save the order.
+fn is_saved_in_wakes_of(wake_ms: u64) -> bool {
+    let mut world = pay_in_a_short_wake(Lost::Proposal, LIFE / 20);
+    (0..3).any(|_| {
+        world.wake(PAYER);
+        world.run_for(wake_ms);
+        world.vanish(PAYER);
+        world.run_to_height(world.height() + LIFE / 100);
+        shown!(world, PAYER, Saved) == 1
+    })
+}
+
+#[test]
+fn wakes_that_are_too_short_for_a_renewal_save_the_order_all_the_same() {
+    for wake_ms in (3 * RTT_MS + 100..8 * RTT_MS).step_by(100) {
+        assert!(is_saved_in_wakes_of(wake_ms), "{wake_ms} ms");
+    }
+}
+
+#[test]
+#[should_panic = "it is never saved"]
+fn a_lapsed_order_is_saved_in_wakes_of_under_three_round_trips() {
+    assert!(is_saved_in_wakes_of(3 * RTT_MS - 100), "it is never saved");
+}
+
+fn restore_a_file_from_before_the_renewal(lost: Lost, has_pages: bool) {
+    let mut world = pay_in_a_short_wake(lost, LIFE / 20);
+    let old = world.image(PAYER).0;
+    world.rewrite(PAYERS_UP, move |all| {
+        all.retain(|it| has_pages || !matches!(it, ToRelay::Page { .. }))
+    });
+    world.wake(PAYER);
+    wait(&mut world, |world| shown!(world, PAYER, Saved) == 1);
+    world.run_for(RTT_MS);
+    world.vanish(PAYER);
+    world.remove_taps();
+    visit(&mut world, PAYEE);
+    world.run_copy(PAYER, old);
+    world.take_over(PAYER);
+    world.finish();
+    let is_one = matches!(lines(&world)[..], [OutgoingStage::Delivered { .. }]);
+    assert!(is_one, "it has two lines: {lost:?}");
+}
+
+#[test]
+fn a_file_from_before_the_renewal_has_one_line_for_the_order_once_it_is_restored() {
+    ALL_LOST.into_iter().for_each(|lost| restore_a_file_from_before_the_renewal(lost, true));
+}
+
+#[test]
+#[should_panic = "it has two lines"]
+fn a_file_from_before_a_renewal_that_no_page_has_gets_one_line() {
+    restore_a_file_from_before_the_renewal(Lost::Proposal, false);
+}
+
+/// Another offer would lapse as well, or could not keep to the expiry that was ordered.
+#[test]
+fn a_hold_that_lapses_in_its_own_session_or_has_a_fixed_expiry_is_rejected() {
+    for is_fixed in [false, true] {
+        let mut world = new_world(shape());
+        visit(&mut world, PAYER);
+        let expiry = if is_fixed { Expiry::At(world.height() + 40) } else { SHORT };
+        world.pay(PAYER, PAYEE, AMOUNT, expiry).unwrap();
+        let signs = |it: &ToRelay| matches!(it, ToRelay::Step(_));
+        let late = Rc::new(RefCell::new(Vec::new()));
+        let kept = late.clone();
+        world.rewrite(PAYERS_UP, move |all| {
+            kept.borrow_mut().extend(all.extract_if(.., |it| signs(it)))
+        });
+        world.wake(PAYER);
+        wait(&mut world, |_| !late.borrow().is_empty());
+        is_fixed.then(|| world.vanish(PAYER));
+        world.remove_taps();
+        world.mine(50);
+        world.run_for(1000);
+        let up = Heard::between(&mut world, PAYERS_UP);
+        match is_fixed {
+            true => world.wake(PAYER),
+            false => late
+                .take()
+                .iter()
+                .for_each(|it| assert!(say(&mut world.env, PAYERS_UP.0, PAYERS_UP.1, it))),
+        }
+        world.run_for(20_000);
+        assert_eq!(lines(&world), [OutgoingStage::Rejected(Rejection::Lapsed)], "{is_fixed}");
+        assert_eq!(up.count(|it| matches!(it, ToRelay::Offer(_))), 0);
+        finish_with_no_close(&mut world);
+    }
 }
 
 #[test]

@@ -99,6 +99,11 @@ fn an_interrupted_payment_is_received_once_by_a_restored_phone_and_by_its_old_fi
 /// Towers lose more and more of the last pages, until the diary ends at the first claim.
 #[test]
 fn a_paid_claim_does_not_lapse_in_a_restore_that_lacks_its_last_pages() {
+    restore_with_fewer_and_fewer_pages(true, Received);
+    restore_with_fewer_and_fewer_pages(false, Elsewhere);
+}
+
+fn restore_with_fewer_and_fewer_pages(has_dockets: bool, end: IncomingStage) {
     for lost in 1.. {
         let (mut world, expiry) = interrupted();
         world.start_relay(0);
@@ -106,12 +111,13 @@ fn a_paid_claim_does_not_lapse_in_a_restore_that_lacks_its_last_pages() {
         assert_eq!(stages(&world), [Lapsed, Interrupted, Received]);
         world.run_to_height(expiry);
         (0..lost).for_each(|_| world.erase_last_page(PAYEE));
+        (!has_dockets).then(|| world.erase_dockets(PAYEE));
         world.restore_from_seed(PAYEE);
         stay(&mut world);
         let stages = stages(&world);
         assert!(!stages[1..].contains(&Lapsed), "{stages:?}, with {lost} pages lost");
         if !stages.contains(&Interrupted) {
-            assert_eq!(stages, [Lapsed, Received], "its docket has it");
+            assert_eq!(stages, [Lapsed, end]);
             assert_eq!(world.wallet(PAYEE).balance().pending, 0);
             break;
         }

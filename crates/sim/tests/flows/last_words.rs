@@ -106,20 +106,25 @@ fn pay_batch(world: &mut World, (from, to): (usize, usize), ids: Range<u64>) {
 
 #[test]
 fn a_sync_ends_with_its_pages_refused_and_its_relay_keeps_what_they_say() {
-    let mut world = world();
-    refuse_pages(&mut world);
-    hold(&mut world, OWNER, OTHER, LONG);
-    hold(&mut world, OTHER, OWNER, LONG);
-    world.wake(OWNER);
-    assert!(world.run_until(60_000, |it| it.wallet(OWNER).is_synced()));
-    world.run_for(20_000);
-    assert_eq!((stages(&world).join(" "), records(&world)), ("Delivered Received".into(), 2));
-    world.vanish(OWNER);
-    world.remove_taps();
-    restore(&mut world);
-    // The docket is read before the backup.
-    assert_eq!(stages(&world), ["Received", "Delivered"]);
-    world.finish();
+    for has_dockets in [false, true] {
+        let mut world = world();
+        refuse_pages(&mut world);
+        hold(&mut world, OWNER, OTHER, LONG);
+        hold(&mut world, OTHER, OWNER, LONG);
+        world.wake(OWNER);
+        assert!(world.run_until(60_000, |it| it.wallet(OWNER).is_synced()));
+        world.run_for(20_000);
+        assert_eq!((stages(&world).join(" "), records(&world)), ("Delivered Received".into(), 2));
+        world.vanish(OWNER);
+        world.remove_taps();
+        (!has_dockets).then(|| world.erase_dockets(OWNER));
+        restore(&mut world);
+        let mut stages = stages(&world);
+        // A backup dates no line, so its lines follow those that a docket dates.
+        has_dockets.then(|| stages.reverse());
+        assert_eq!(stages, ["Delivered", "Received"]);
+        world.finish();
+    }
 }
 
 #[test]

@@ -324,3 +324,22 @@ fn a_slow_dial_for_a_payment_near_its_cutoff_goes_alone() {
 fn a_slow_dial_for_a_payment_near_its_cutoff_goes_alone_after_a_wake_in_vain() {
     assert_slow_dial_goes_alone(false, true);
 }
+
+/// Its own payment's hold keeps the close from ending.
+#[test]
+fn a_file_that_is_restored_after_it_signed_a_blank_draft_claims_the_lock_at_once() {
+    for frames in 1..8 {
+        let mut world = World::new(Shape { phones: 2, ..Shape::default() });
+        visit(&mut world, PAYEE);
+        hold(&mut world, 0, PAYEE, Expiry::After(43_200));
+        world.pay(PAYEE, 0, 700, LONG).unwrap();
+        _ = cut(&mut world, frames);
+        world.vanish(PAYEE);
+        world.run_for(1000);
+        world.take_over(PAYEE);
+        world.wake(PAYEE);
+        let is_paid = world.run_until(PROMISED_MS, |it| shown!(it, PAYEE, Received) == 1);
+        assert!(is_paid && shown!(world, PAYEE, Interrupted) == 0, "after {frames} frames");
+        world.finish();
+    }
+}

@@ -134,11 +134,11 @@ handler! {
 
 handler! {
     renew_order: RenewOrderHandler;
-    changes diary, outgoing;
-    lends diary_calls, incoming, last_height, link, offered_early, unopened, visits, waits;
+    changes diary, link, outgoing;
+    lends diary_calls, incoming, last_height, offered_early, unopened, visits, waits;
     reads backup_fetch, chain, channels, directory, funds, link_history, ownership, purses, recovery,
         relays, silences, towers, unburied, wake_token;
-    calls acknowledge_end, end_payment, payments;
+    calls acknowledge_end, end_payment, payments, speed;
 }
 
 handler! {

@@ -150,7 +150,8 @@ impl Finished {
         Self {
             by_line,
             unproved,
-            is_left_to_others: all().any(|it| it.status() == PaymentStatus::Elsewhere),
+            is_left_to_others: all()
+                .any(|it| !it.is_open() && it.status() == PaymentStatus::Elsewhere),
             is_corrected: is_recalled || !turn.replaced.is_empty(),
         }
     }

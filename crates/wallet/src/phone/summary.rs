@@ -69,6 +69,7 @@ impl From<IncomingStage> for PaymentStatus {
 impl Outgoing {
     pub fn status(&self) -> PaymentStatus {
         match self.stage {
+            _ if self.is_undecided() && self.handling.was_elsewhere() => PaymentStatus::Elsewhere,
             OutgoingStage::Saved if self.handling.has_outlived_expiry() => PaymentStatus::Overdue,
             _ if self.is_cancelling() => PaymentStatus::Cancelling,
             stage => stage.into(),

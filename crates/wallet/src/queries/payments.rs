@@ -175,6 +175,10 @@ impl<'a> PaymentsQuery<'a> {
             self.link.session().is_some_and(|it| it.offers.delays().hold_back(sent))
                 && !offered.contains(&sent.face.hash)
         };
+        let are_delayed =
+            self.link.session().is_some_and(|it| it.offers.delays_renewals(self.context.now_ms()));
+        let awaits_longer_wake =
+            |it: &Outgoing| are_delayed && it.handling.cut_renewals() > 0 && it.face.expiry == 0;
         let unproposed = |sent: &Outgoing| {
             self.channels.is_unsigned(sent)
                 && sent.outcome.is_none()
@@ -183,6 +187,7 @@ impl<'a> PaymentsQuery<'a> {
                 && !self.is_put_aside(sent)
                 && !is_delayed(sent)
                 && !awaits_date(sent)
+                && !awaits_longer_wake(sent)
         };
         let (offered, waiting): (Vec<_>, Vec<_>) =
             self.outgoing.select(unproposed).into_iter().partition(|hash| offered.contains(hash));

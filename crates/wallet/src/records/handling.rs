@@ -42,6 +42,12 @@ pub(crate) struct Handling {
     /// The payment's first turn.
     #[serde(with = "upgrade::added_since_0_9")]
     queued: Option<Box<Stamp>>,
+    /// The sessions in which its relay has said that an offer of it has lapsed.
+    #[serde(with = "upgrade::added_since_0_9")]
+    lapses: u8,
+    /// It had ended as *elsewhere*, and is open again only to hear of its end.
+    #[serde(with = "upgrade::added_since_0_9")]
+    was_elsewhere: bool,
     #[serde(with = "upgrade::added_since_0_9")]
     at_days_limit: AtDaysLimit,
 }
@@ -73,6 +79,23 @@ impl Handling {
 
     pub fn outlive_expiry(&mut self) {
         self.has_outlived_expiry = true;
+    }
+
+    pub fn note_lapse(&mut self) {
+        self.lapses = self.lapses.saturating_add(1);
+    }
+
+    /// How many wakes have ended in the midst of its renewals.
+    pub fn cut_renewals(&self) -> u8 {
+        self.lapses.saturating_sub(1)
+    }
+
+    pub fn was_elsewhere(&self) -> bool {
+        self.was_elsewhere
+    }
+
+    pub fn note_elsewhere(&mut self) {
+        self.was_elsewhere = true;
     }
 
     pub fn wish(&mut self, Wishes { ticket, send_within }: Wishes) {

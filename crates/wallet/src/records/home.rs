@@ -216,6 +216,10 @@ impl Home {
             self.is_old = true;
             self.phase.follow_again();
         }
+        // A file that has signed a blank draft may never have heard the relay back it.
+        for live in other.channel.live_states().filter(|it| !it.their_successes.is_empty()) {
+            _ = self.channel.keep_successes(live.state.number, live.their_successes.clone());
+        }
         other.channel.exit().into_iter().for_each(|exit| _ = self.channel.keep_exit(exit));
         self.unheard = other.unheard.or(self.unheard.take());
         let states = other.channel.live_states().map(|live| live.state.clone());

@@ -42,6 +42,9 @@ enum Stage {
     Closing {
         publish: bool,
         report: CloseReport,
+        /// It had finished with this very report.
+        #[serde(with = "upgrade::added_since_0_9")]
+        had_finished: bool,
     },
     Closed(CloseReport),
 }
@@ -88,23 +91,28 @@ impl Phase {
 
     /// Forgets what was known of the close, as a reorg has undone it.
     pub fn begin_afresh(&mut self, publish: bool) {
-        self.0 = Stage::Closing { publish, report: CloseReport::default() };
+        self.0 = Stage::Closing { publish, report: CloseReport::default(), had_finished: false };
     }
 
     pub fn record(&mut self, latest: CloseReport) {
-        if let Stage::Closing { report, .. } = &mut self.0 {
-            *report = latest;
+        if let Stage::Closing { report, had_finished, .. } = &mut self.0 {
+            (*report, *had_finished) = (latest, false);
         }
     }
 
-    pub fn finish(&mut self, last: CloseReport) {
+    /// Tells whether that is news.
+    pub fn finish(&mut self, last: CloseReport) -> bool {
+        let is_repeat =
+            matches!(&self.0, Stage::Closing { report, had_finished: true, .. } if *report == last);
         self.0 = Stage::Closed(last);
+        !is_repeat
     }
 
     /// Has the chain read again for a close that had finished.
     pub fn follow_again(&mut self) {
         if let Stage::Closed(report) = &mut self.0 {
-            self.0 = Stage::Closing { publish: false, report: std::mem::take(report) };
+            let report = std::mem::take(report);
+            self.0 = Stage::Closing { publish: false, report, had_finished: true };
         }
     }
 

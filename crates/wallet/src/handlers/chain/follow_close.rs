@@ -268,8 +268,8 @@ impl FollowCloseHandler<'_> {
                 |home: &&Home| home.was_undone() || home.states().any(|it| !it.claims.is_empty());
             let relay = self.channels.line(line).filter(has_news).map(|home| home.ticket.relay);
             relay.into_iter().for_each(|relay| self.visit_old_relays().owe_visit(relay));
-            self.channels.finish_close(line, latest);
-            self.effects.emit(Event::Closed);
+            let is_news = self.channels.finish_close(line, latest);
+            self.effects.emit_all(is_news.then_some(Event::Closed));
         } else if known != latest {
             self.channels.record_close(line, latest);
         }

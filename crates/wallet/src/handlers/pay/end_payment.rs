@@ -6,6 +6,7 @@ use tallyfern_wire::phone::{Ending, Outcome, PreimageStart, Rejection, ToRelay};
 use tallyfern_wire::{Height, PaymentHash, Preimage, StateNumber};
 
 use crate::borrows::EndPaymentHandler;
+use crate::records::handling::Handling;
 use crate::records::home::Home;
 use crate::records::outgoing::{Outgoing, OutgoingStage};
 
@@ -44,6 +45,11 @@ impl EndPaymentHandler<'_> {
         if !was_saved && session.is_welcomed() && session.offers.is_of_this_session(&hash) {
             let is_it = |it: &Outgoing| it.face.hash == hash && it.handling.called_off().is_none();
             self.outgoing.handle(is_it, |it| it.call_off(Rejection::Lapsed));
+        }
+        let is_greeting = !self.link.talk().is_welcomed();
+        let is_news = |it: &Outgoing| it.face.hash == hash && (is_greeting || !it.has_lapsed());
+        if !was_saved {
+            self.outgoing.handle(is_news, Handling::note_lapse);
         }
         let is_locked = self.channels.is_locked(&hash);
         let Some(stage) = self.outgoing.hear(outcome) else { return };

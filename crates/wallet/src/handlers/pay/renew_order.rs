@@ -11,6 +11,9 @@ use crate::borrows::RenewOrderHandler;
 use crate::parts::diary::entry::Progress;
 use crate::records::outgoing::Outgoing;
 
+const WAIT_ROUND_TRIPS: u64 = 3;
+const MOST_DOUBLINGS: u8 = 2;
+
 impl RenewOrderHandler<'_> {
     pub fn renew_lapsed_orders(&mut self) {
         // An heir writes a volume of its own, and could not withdraw this one's line.
@@ -32,6 +35,15 @@ impl RenewOrderHandler<'_> {
     fn renew(&mut self, number: u64, lapsed: PaymentHash) {
         self.acknowledge_end().acknowledge(&ToRelay::OutcomeStored(lapsed));
         self.diary.forget_line(number);
+        // An offer at the very end of a wake lapses in its turn, and one in the next hello is saved. So
+        // where wakes have proved short, it waits. The wait grows, or wakes of one length could defeat it.
+        let cuts = self.outgoing.get(&lapsed).map_or(0, |it| it.handling.cut_renewals());
+        if cuts > 0 {
+            let wait_ms =
+                self.speed().patience_ms(WAIT_ROUND_TRIPS) << (cuts - 1).min(MOST_DOUBLINGS);
+            let until_ms = self.context.now_ms() + wait_ms;
+            self.link.session_mut().into_iter().for_each(|it| it.offers.delay_renewals(until_ms));
+        }
         self.outgoing.renew(&lapsed, self.effects.draw());
     }
 }

@@ -259,8 +259,9 @@ impl Channels {
         }
     }
 
-    pub fn finish_close(&mut self, line: Line, latest: CloseReport) {
-        self.edit_line(line).phase.finish(latest);
+    /// Tells whether that is news.
+    pub fn finish_close(&mut self, line: Line, latest: CloseReport) -> bool {
+        self.edit_line(line).phase.finish(latest)
     }
 
     pub fn record_close(&mut self, line: Line, latest: CloseReport) {

@@ -187,6 +187,20 @@ impl OutgoingPayments {
         self.0.add(face.hash, number, Outgoing { payee: Some(payee), origin, handling, ..queued });
     }
 
+    /// The queued order that a later copy of this file has renewed as `told`, which keeps its `number`.
+    pub fn take_renewed(&mut self, number: u64, told: &Payment) -> Option<Payment> {
+        let told = told.outgoing().filter(|it| !it.is_note())?;
+        let terms = |it: &Outgoing| (it.id, it.face.amount, it.payee_mark());
+        [&mut self.0, &mut self.1].into_iter().find_map(|book| {
+            let is_it = |it: &(_, &Outgoing, _)| {
+                it.0 == number && it.2 && it.1.is_queued() && terms(it.1) == terms(told)
+            };
+            let hash = book.changes(true).find(is_it)?.1.face.hash;
+            let record = book.record(&hash, direction);
+            book.remove(&hash).and(record)
+        })
+    }
+
     /// Changes what is to be done with the payments that pass `test`.
     pub fn handle(&mut self, test: impl Fn(&Outgoing) -> bool, change: impl Fn(&mut Handling)) {
         self.select(test).iter().for_each(|hash| change(&mut self.selected(hash).handling));
@@ -250,7 +264,8 @@ impl OutgoingPayments {
         let sent = self.0.edit(hash).filter(|sent| sent.stage == OutgoingStage::Queued)?;
         sent.stage = OutgoingStage::Saved;
         let (id, fee, expiry) = (sent.id, sent.fee, sent.face.expiry);
-        Some(Event::Saved { id, hash: *hash, expiry, cutoff: margins.cutoff(expiry), fee })
+        let saved = Event::Saved { id, hash: *hash, expiry, cutoff: margins.cutoff(expiry), fee };
+        (!sent.handling.was_elsewhere()).then_some(saved)
     }
 
     #[must_use]

@@ -36,6 +36,8 @@ pub(crate) struct Offers {
     fresh: usize,
     /// Until then none is made beside letters.
     gives_way_until_ms: u64,
+    /// Likewise for an order whose renewal a wake has cut before.
+    renewals_from_ms: u64,
     pace: Pace,
     has_added_hold: bool,
     /// The offers of this session that the relay has not turned down, until it tells of their ends.
@@ -128,7 +130,16 @@ impl Offers {
     }
 
     pub fn next_return_ms(&self, now_ms: u64) -> Option<u64> {
-        self.put_aside.values().map(|it| it.0).filter(|&until_ms| now_ms < until_ms).min()
+        let all = self.put_aside.values().map(|it| it.0).chain([self.renewals_from_ms]);
+        all.filter(|&until_ms| now_ms < until_ms).min()
+    }
+
+    pub fn delay_renewals(&mut self, until_ms: u64) {
+        self.renewals_from_ms = until_ms.max(self.renewals_from_ms);
+    }
+
+    pub fn delays_renewals(&self, now_ms: u64) -> bool {
+        now_ms < self.renewals_from_ms
     }
 
     pub fn delays(&self) -> &Delays {

@@ -145,7 +145,7 @@ impl TakeDiaryHandler<'_> {
                 ids.extend(told.payment.order_id().map(OrderId::Payment));
             } else {
                 let told = (told.payment, told.dating, told.is_docketed);
-                self.recall_payment(told, home, as_left, &mut history);
+                self.recall_payment(told, (place.1, home), as_left, &mut history);
             }
         }
         transfers.for_each(|it| self.recall_transfer(it));

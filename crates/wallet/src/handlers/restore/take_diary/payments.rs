@@ -115,11 +115,11 @@ impl TakeDiaryHandler<'_> {
             || (is_paid(got) && ![told.line(), NO_LINE].contains(&got.line))
     }
 
-    /// `home` is its line here and the last state that the diary has of that, if the wallet follows it.
+    /// `number` is its first writer's. `home` is its line here and the last state that the diary has of that, if the wallet follows it.
     pub(super) fn recall_payment(
         &mut self,
         (mut told, mut dating, is_docketed): (Payment, Dating, bool),
-        home: Option<(Line, StateNumber)>,
+        (number, home): (u64, Option<(Line, StateNumber)>),
         channels: &[RecalledChannel],
         history: &mut History,
     ) {
@@ -149,6 +149,9 @@ impl TakeDiaryHandler<'_> {
             if (told.open && own.is_some()) || (told.is_unspent_note() && (has_ended || !told.open))
             {
                 return;
+            }
+            if let Some(lapsed) = self.outgoing.take_renewed(number, &told) {
+                return self.enter(Some(lapsed), told, Some(&dating), true);
             }
             // The last event with its id was of another payment.
             let may_pay = matches!(told.reach(), Reach::Offered | Reach::Locked | Reach::Paid);
@@ -293,7 +296,17 @@ impl TakeDiaryHandler<'_> {
             self.effects.replace_line(ended);
         }
         match direction {
-            Direction::Outgoing(sent) => self.outgoing.put(number, *sent, open),
+            Direction::Outgoing(mut sent) => {
+                if open
+                    && sent.is_undecided()
+                    && known.is_some_and(|it| it.reach() == Reach::Elsewhere)
+                {
+                    sent.handling.note_elsewhere();
+                    let is_saved = |it: &Event| matches!(it, Event::Saved { hash, .. } if *hash == sent.face.hash);
+                    self.effects.retain_events(|it| !is_saved(it));
+                }
+                self.outgoing.put(number, *sent, open)
+            }
             Direction::Incoming(mut got) => {
                 let known = known.as_ref().and_then(Payment::incoming);
                 got.settled |= !open && known.is_some_and(|it| it.settled);
