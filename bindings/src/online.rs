@@ -42,6 +42,8 @@ impl Drop for Lent<'_> {
         if std::thread::panicking() {
             self.0.halt();
         }
+        // A garbage collector may keep the wallet long after the app has opened it again.
+        self.0.unlock_if_halted();
     }
 }
 

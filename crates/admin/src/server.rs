@@ -121,13 +121,19 @@ pub async fn serve(config: Config, data_dir: &Path, source: impl Source) -> Resu
     };
     let token = config.token.unwrap_or_else(Secret::random);
     let access = Access { address: address.to_string(), token };
+    let mut task = JoinSet::new();
     // A tower on a full disk must still watch.
     if let Err(error) = leave(&access, data_dir) {
-        tracing::warn!(%error, "cannot write {}", Access::FILE);
+        tracing::warn!(%error, "cannot write {}; the node runs on, and keeps trying", Access::FILE);
+        let (access, data_dir) = (access.clone(), data_dir.to_owned());
+        task.spawn(async move {
+            while leave(&access, &data_dir).is_err() {
+                sleep(BIND_AGAIN_PAUSE).await;
+            }
+        });
     }
     let run = u32::from_le_bytes(*Secret::random().0.first_chunk().expect("it is longer"));
     let desk = Desk { source, token, data_dir: data_dir.into(), run, started: Instant::now() };
-    let mut task = JoinSet::new();
     task.spawn(async move {
         let mut bound = bound;
         let listener = loop {
@@ -262,4 +268,25 @@ impl<S: Source> Desk<S> {
 
 fn json(value: &impl Serialize) -> Result<Answer> {
     Ok(answer(StatusCode::OK, "application/json", serde_json::to_string(value)? + "\n"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_address_is_left_once_the_disk_takes_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join(Access::FILE);
+        std::fs::create_dir(&file).unwrap();
+        let _server =
+            explain_foreign_disk(Config::default(), folder.path(), String::new()).await.unwrap();
+        std::fs::remove_dir(&file).unwrap();
+        let is_left = async {
+            while !file.exists() {
+                sleep(BIND_AGAIN_PAUSE / 10).await;
+            }
+        };
+        tokio::time::timeout(60 * BIND_AGAIN_PAUSE, is_left).await.unwrap();
+    }
 }

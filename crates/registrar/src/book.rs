@@ -19,6 +19,7 @@ use crate::{Backup, history, main_file};
 pub(crate) const FILE: &str = "numbers.db";
 const VERSION: u8 = 2;
 /// `holder` is the wallet's link key. `asked` has the numbers that each caller has looked up, by day.
+/// `strangers` were suspended before they had a pass.
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS numbers (
         number INTEGER PRIMARY KEY,
@@ -51,6 +52,7 @@ const SCHEMA: &str = "
     CREATE INDEX IF NOT EXISTS seats_due ON seats (relay) WHERE is_due;
     ALTER TABLE seats ADD COLUMN rank INTEGER NOT NULL DEFAULT 0;
     CREATE TABLE IF NOT EXISTS leeways (holder BLOB PRIMARY KEY, leeway BLOB NOT NULL) STRICT;
+    CREATE TABLE IF NOT EXISTS strangers (holder BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS censuses (relay INTEGER PRIMARY KEY, done_under INTEGER) STRICT;
     CREATE TABLE IF NOT EXISTS shown_channels (tag BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS changes (count INTEGER NOT NULL, birth BLOB NOT NULL) STRICT;
@@ -224,9 +226,10 @@ impl Book {
                 let (holder, name, bytes) =
                     (invoice.payee.phone.0, name.to_string(), invoice.to_bytes());
                 let row = params![number.digits(), holder, name, bytes, new.lookups_a_day];
-                writing
-                    .prepare_cached("REPLACE INTO numbers VALUES (?, ?, ?, ?, ?)")?
-                    .execute(row)?;
+                // A wallet that registers a new invoice or name keeps its allowance.
+                let put = "REPLACE INTO numbers VALUES (?1, ?2, ?3, ?4,
+                    ifnull(?5, (SELECT lookups_a_day FROM numbers WHERE number = ?1 AND holder = ?2)))";
+                writing.prepare_cached(put)?.execute(row)?;
             }
             Ok(new_count)
         })

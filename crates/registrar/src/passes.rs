@@ -62,7 +62,10 @@ impl Book {
                 let tier = change.tier.as_deref().map(|it| rules.place_of(it)).transpose();
                 let is_suspended = change.is_suspended.or(old.map(|it| it.is_suspended));
                 // A suspension must not fail because the census has yet to reach that wallet.
-                let usual = old.map(|it| it.tier).or(is_suspended.filter(|&it| it).map(|_| 0));
+                // But its end must give no pass to a wallet that has had none.
+                let is_stranger = note_stranger(book, holder, (old, change))?;
+                let usual = old.map(|it| it.tier).filter(|_| !is_stranger);
+                let usual = usual.or(is_suspended.filter(|&it| it).map(|_| 0));
                 let tier = tier.map_err(invalid)?.or(usual);
                 let tier = tier.ok_or_else(|| invalid("a wallet's first pass needs a `tier`"))?;
                 let pass = Pass { tier, is_suspended: is_suspended.unwrap_or(false) };
@@ -94,6 +97,23 @@ impl Book {
             is_in_force: is_counted && !is_behind,
         })
     }
+}
+
+/// Whether the wallet has only ever been suspended, and no relay has named it.
+fn note_stranger(
+    book: &rusqlite::Connection,
+    holder: &PhoneId,
+    (old, change): (Option<Pass>, &PassChange),
+) -> Result<bool, BookError> {
+    let run = |statement| book.prepare_cached(statement)?.execute([holder.0]);
+    if change.tier.is_some() {
+        run("DELETE FROM strangers WHERE holder = ?")?;
+    } else if old.is_none() {
+        run("INSERT OR IGNORE INTO strangers VALUES (?)")?;
+    }
+    let is_noted =
+        book.prepare_cached("SELECT 1 FROM strangers WHERE holder = ?")?.exists([holder.0])?;
+    Ok(is_noted && seats::of(book, holder)?.is_empty())
 }
 
 pub(crate) fn read(

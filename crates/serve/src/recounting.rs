@@ -73,8 +73,10 @@ fn unvouched(
     store: &Store,
     since_ms: u64,
 ) -> Result<Vec<(u64, Amount, Time)>, Refusal> {
-    let is_lost =
-        |id: u64| Ok::<_, Refusal>(id >= LEAST_KEYED_ID && Voucher::get(office, id)?.is_none());
+    // A refund's id follows from its sale, whoever has asked for it.
+    let is_lost = |id: u64, is_refund: bool| {
+        Ok::<_, Refusal>((is_refund || id >= LEAST_KEYED_ID) && Voucher::get(office, id)?.is_none())
+    };
     let all = Selection {
         before: None,
         limit: u32::MAX,
@@ -94,7 +96,7 @@ fn unvouched(
                 match sale.part_of.filter(|it| *it != hash.reference()) {
                     // Only a sale's largest note has the order's id.
                     Some(sale) => parts.push((sale.0, order)),
-                    None if is_lost(id)? => {
+                    None if is_lost(id, sale.refund_of.is_some())? => {
                         lost_sales.insert(hash.reference().0);
                         orders.push(order);
                     }
@@ -103,7 +105,7 @@ fn unvouched(
             }
             HistoryLine::Transfer { transfer, .. } => {
                 if let Some(id) = transfer.id
-                    && is_lost(id)?
+                    && is_lost(id, false)?
                 {
                     orders.push((
                         id,

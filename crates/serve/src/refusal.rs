@@ -145,7 +145,7 @@ impl From<Error> for Refusal {
                 | PayError::TooManySmall
                 | PayError::UpdateNeeded(_),
             ) => Code::NotReady,
-            Error::Pay(_) | Error::Funds(FundsError::Key) => Code::Invalid,
+            Error::Pay(_) | Error::Funds(FundsError::Key | FundsError::Amount) => Code::Invalid,
             Error::Accept(
                 AcceptError::NotReady
                 | AcceptError::TooMany

@@ -78,6 +78,8 @@ pub struct Bill {
     seal: [u8; 8],
 }
 
+const MEMO_MARK_BYTES: usize = 2;
+
 pub type OrderIdentity = (OrderName, Amount);
 
 impl Bill {
@@ -94,6 +96,28 @@ impl Bill {
 
     fn is_from(&self, payment_key: &DhKey) -> bool {
         *self == Self::new(payment_key, self.order.clone(), self.amount, self.expires)
+            || *self == self.marked(payment_key, &self.seal[..MEMO_MARK_BYTES])
+    }
+
+    /// Its seal begins with a mark of the order's memo, as a buyer may pay with another memo.
+    #[must_use]
+    pub fn for_memo(&self, payment_key: &DhKey, memo: &str) -> Self {
+        let mark = payment_key.secret().derive("bill's memo", &[memo.as_bytes()]);
+        self.marked(payment_key, &mark.0[..MEMO_MARK_BYTES])
+    }
+
+    /// `None` for a bill with no mark, as 0.9.0 made them.
+    pub fn has_memo(&self, payment_key: &DhKey, memo: &str) -> Option<bool> {
+        (*self != Self::new(payment_key, self.order.clone(), self.amount, self.expires))
+            .then(|| *self == self.for_memo(payment_key, memo))
+    }
+
+    fn marked(&self, payment_key: &DhKey, mark: &[u8]) -> Self {
+        let terms = codec::encode(&(&self.order, self.amount, self.expires));
+        let secret = payment_key.secret().derive("marked bill", &[mark, &terms]);
+        let mut seal: [u8; 8] = *secret.0.first_chunk().expect("a secret is longer");
+        seal[..MEMO_MARK_BYTES].copy_from_slice(mark);
+        Self { seal, ..self.clone() }
     }
 
     pub fn order(&self) -> &OrderName {

@@ -28,6 +28,7 @@ mod last_words;
 mod later_releases;
 mod liquidity;
 mod lives;
+mod long_outboxes;
 mod losses;
 mod lossy_links;
 mod lost_sites;

@@ -207,6 +207,10 @@ impl From<rusqlite::Error> for Problem {
             Some(ErrorCode::DatabaseCorrupt | ErrorCode::Unknown) | None => {
                 Self::Damaged(error.to_string())
             }
+            // SQLite says these too if it has no room for its log or that log's index.
+            Some(ErrorCode::SystemIoFailure | ErrorCode::ReadOnly | ErrorCode::CannotOpen) => {
+                Self::Io(format!("{error}. Its disk may be full or read-only"))
+            }
             Some(_) => Self::Io(error.to_string()),
         }
     }

@@ -23,6 +23,8 @@ const FILE_HEADER: &[u8] = b"TFestate";
 const FILE_VERSION: u8 = 1;
 /// The history of millions of payments.
 pub const MAX_ESTATE_BYTES: u64 = 1 << 30;
+/// For the account, and for what comes in until the handover is done.
+const ESTATE_SLACK_BYTES: u64 = 64 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CodeError {
@@ -113,6 +115,9 @@ impl Phone {
     /// Resolves to move to the phone that showed `heir`, with no close. Under coverage
     /// [`crate::Event::HandedOver`] follows, and [`Self::estate`] is ready. Safe to repeat.
     pub fn hand_over(&mut self, heir: Heir) -> Result<(), Error> {
+        if self.wallet.read_only().is_none() {
+            self.store.check_fits_in_estate(MAX_ESTATE_BYTES - ESTATE_SLACK_BYTES)?;
+        }
         self.wallet.hand_over(heir)?;
         self.finish_turn()
     }

@@ -433,6 +433,15 @@ impl Phone {
         self.write_failed = true;
     }
 
+    /// For a caller that cannot drop a phone at will. One that has halted can only be opened again,
+    /// and this lets that succeed.
+    pub fn unlock_if_halted(&mut self) {
+        if self.write_failed || self.mark_failure.is_some() {
+            self.mark = None;
+            self.store.stop_writing();
+        }
+    }
+
     /// After a failed write, what is in memory must not be acted on or shown.
     fn check_disk(&self) -> Result<(), Error> {
         self.untold_failure.take().map_or(Ok(()), Err)?;
@@ -481,7 +490,10 @@ impl Phone {
             .inspect_err(|_| self.write_failed = true)?;
         self.wallet.note_revisions(revisions, &mut turn);
         let booked = Booked { books: Some(&books).filter(|it| **it != self.books), transfers };
-        self.note_first_lines(&turn, transfers).inspect_err(|_| self.write_failed = true)?;
+        // An estate's lines have no rows yet, and bring their own dates.
+        if extras.inheritance.is_none() {
+            self.note_first_lines(&turn, transfers).inspect_err(|_| self.write_failed = true)?;
+        }
         self.store_turn(&turn, &booked, extras, now_ms)
             .inspect_err(|_| self.write_failed = true)?;
         self.books = books;

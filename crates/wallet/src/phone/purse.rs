@@ -17,7 +17,9 @@ impl Store {
         use PaymentStatus::{Delivered, Elsewhere, Overdue, Queued, Saved};
 
         let Some(entry) = self.sure_order(id)? else { return Ok(None) };
-        let own = PaymentSummary::from(entry.clone());
+        let mut dated = entry.clone();
+        self.show([&mut dated]).map_err(|it| self.error(it))?;
+        let own = PaymentSummary { created_ms: dated.created_ms, ..entry.clone().into() };
         let sent =
             entry.payment.outgoing().filter(|_| own.sale.part_of == Some(own.hash.reference()));
         let Some(amount) = sent.map(|it| it.price()) else { return Ok(Some(own)) };

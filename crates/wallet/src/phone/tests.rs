@@ -357,3 +357,25 @@ fn no_call_stores_a_turn_while_its_caller_has_records_to_store_first() {
     rig.phone.store_queued().unwrap();
     assert!(stored(&rig.phone));
 }
+
+#[test]
+fn a_phone_that_has_halted_lets_the_wallet_be_opened_again_and_writes_no_more() {
+    let mut rig = Rig::new();
+    rig.phone.halt();
+    rig.phone.unlock_if_halted();
+    let dir = rig.dir.path();
+    let mut again = Phone::open(&dir.join("w"), &KEY, keystore(dir)).unwrap();
+    assert!(rig.phone.store.write(&turn(1..2, &[1]), &Booked::default(), 1).is_err());
+    drop(rig.phone);
+    again.open_channel(opening()).unwrap();
+    assert_eq!(again.wallet().read_only(), None);
+}
+
+#[test]
+fn an_estate_is_weighed_by_its_papers() {
+    let mut rig = Rig::new();
+    rig.phone.store.write(&turn(1..200, &[]), &Booked::default(), 1).unwrap();
+    let bytes = rig.phone.store.papers().unwrap().encode().len() as u64;
+    let fits = [bytes - 1, bytes].map(|it| rig.phone.store.check_fits_in_estate(it).is_ok());
+    assert_eq!(fits, [false, true]);
+}

@@ -62,6 +62,10 @@ pub enum HandoverError {
     Foreign,
     #[error("the handover was made by a later release")]
     Version,
+    #[error(
+        "this wallet's history is too long for an estate, and nothing has changed. Restore it on the new phone instead"
+    )]
+    TooLong,
 }
 
 impl Heir {

@@ -60,6 +60,8 @@ pub enum FundsError {
     Busy,
     #[error("the key to pay is not valid")]
     Key,
+    #[error("a withdrawal needs an amount of more than 0")]
+    Amount,
     #[error(
         "too little money: the withdrawal needs {needed} with its fee, and {spendable} can be spent"
     )]

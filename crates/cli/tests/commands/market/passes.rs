@@ -195,3 +195,23 @@ fn a_suspended_customer_collects_and_leaves_and_support_explains_each_loss_from_
         said.contains("too many wrong codes").then_some(()).ok_or(said)
     });
 }
+
+#[test]
+fn the_operator_changes_only_what_it_names() {
+    let (market, registrar) = with_passes();
+    market.fails("wallet new -w dan --wait 90", 1, "give the operator the id");
+    let id = market.json("wallet pass -w dan")[0]["wallet"].as_str().unwrap().to_owned();
+    market.ok(&format!("registrar suspend {id}"));
+    market.fails(&format!("registrar reinstate {id}"), 1, "first pass needs a `tier`");
+    market.ok(&format!("registrar pass {id} --tier basic"));
+    market.ok(&format!("registrar reinstate {id}"));
+
+    let put = |mut entry: Value, wallet| {
+        (entry["invoice"], entry["name"]) = (market.invoice(wallet).into(), "Bob Kamau".into());
+        registrar.desk.expect(200, &format!("PUT /v1/numbers/{BOB}"), &entry)["lookups_a_day"]
+            .clone()
+    };
+    put(json!({"lookups_a_day": 9000}), "bob");
+    assert_eq!(put(json!({}), "bob"), 9000);
+    assert_eq!(put(json!({"replace": true}), "carol"), Value::Null);
+}

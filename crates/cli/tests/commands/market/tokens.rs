@@ -53,3 +53,24 @@ fn a_purse_that_is_yet_to_be_locked_counts_beside_the_one_that_it_replaces() {
     client.expect(200, "PUT /v1/purse", &json!({"keep": "300", "step": "100", "for": bob}));
     client.expect(403, "PUT /v1/purse", &json!({"keep": "400", "step": "100", "for": carol}));
 }
+
+#[test]
+fn a_refund_after_the_backup_counts_against_a_token_after_a_restore() {
+    let market = Market::open();
+    let sale = market.ok("wallet invoice -w alice --order A1 --amount 900 --json");
+    let sale: serde_json::Value = serde_json::from_str(&sale).unwrap();
+    market.ok(&format!("wallet pay -w bob {} --wait 90", sale["uri"]));
+    market.sync_until("alice", |it| it["spendable"] == 1_000_900);
+    let secret = token(&market, "alice", "till --may spend --daily-limit 1000");
+    market.ok("wallet backup-office -w alice nightly");
+    let reference = market.payments("alice")[0]["reference"].as_str().unwrap().to_owned();
+    let refund = format!("PUT /v1/history/{reference}/refunds/1?wait=60");
+    Daemon::start(&market, "alice").client(&secret).expect(201, &refund, &json!({}));
+
+    crate::restoring::doubts::restore(&market, "found");
+    let office = market.wallet_file("found").with_extension("wallet-office");
+    std::fs::copy(market.path("nightly"), office).unwrap();
+    market.ok("wallet token keep -w found till");
+    let pay = json!({"to": market.invoice("bob"), "amount": "900"});
+    Daemon::start(&market, "found").client(&secret).expect(403, "PUT /v1/payments/a", &pay);
+}

@@ -122,9 +122,9 @@ fn a_restored_shop_that_repeats_an_order_is_paid_once() {
     let first = order("bob", "--expires 2h --memo shoes");
     restore("bob", "new");
     let second = order("new", "--expires 3h --memo shoes");
-    market.ok(&format!("wallet pay -w alice '{first}' --id 1 --wait 90"));
+    market.ok(&format!("wallet pay -w alice '{first}' --id 1 --memo mine --wait 90"));
     market.fails(&format!("wallet pay -w alice '{second}' --id 2 --wait 90"), 1, "paid order A17");
-    market.ok(&format!("wallet pay -w carol '{second}' --wait 90"));
+    market.ok(&format!("wallet pay -w carol '{second}' --memo mine --wait 90"));
     let (secret, daemon) = (token(&market, "new", "a --may read"), Daemon::start(&market, "new"));
     let paid = daemon.client(&secret).get_until("/v1/orders/A17", |it| it["state"] == "paid");
     assert_eq!(paid["received"], json!("50"));
@@ -140,8 +140,22 @@ fn a_restored_shop_that_repeats_an_order_is_paid_once() {
     // Known from its payment alone, it is no other order.
     restore("new", "newer");
     order("newer", "--expires 2h --memo shoes");
-    for other in ["--expires 2h --memo hat", "--memo shoes"] {
+    for other in ["--expires 2h --memo hat", "--expires 2h --memo mine", "--memo shoes"] {
         let line = format!("wallet invoice -w newer --order A17 --amount 50 {other}");
         assert!(market.feed(&line, "").unwrap_err().contains("already names"), "{other}");
     }
+}
+
+#[test]
+fn a_clock_that_is_set_forward_lengthens_no_order() {
+    let market = Market::open();
+    let expiry = |fast_by, name| {
+        with_clock(
+            &market,
+            fast_by,
+            &format!("invoice -w bob --order {name} --amount 5 --expires 1h"),
+        );
+        seconds(&with_clock(&market, 0, &format!("order -w bob {name}"))[0]["expires"])
+    };
+    assert!((expiry(2 * DAY, "a") - expiry(0, "b")).abs() < HOUR);
 }

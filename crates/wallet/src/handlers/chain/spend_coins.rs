@@ -64,7 +64,7 @@ impl SpendCoinsHandler<'_> {
             Some(_) => return Err(FundsError::Busy),
             None if ends_opening => {}
             None if OwnCoin::sum(&coins) == 0 => return Err(FundsError::NoChannel),
-            None if amount == Some(0) || needed > spendable => {
+            None if needed > spendable => {
                 return Err(FundsError::Funds { needed, spendable });
             }
             None => {}

@@ -34,6 +34,7 @@ impl TakeOrderHandler<'_> {
 
     pub fn withdraw(&mut self, amount: Amount, to: VerifyKey) -> Result<(), FundsError> {
         self.ownership.check_writer()?;
+        (amount > 0).then_some(()).ok_or(FundsError::Amount)?;
         if self.has_only_coins() {
             return self.spend_coins().pay_out(Some(amount), to);
         }
@@ -47,7 +48,7 @@ impl TakeOrderHandler<'_> {
         }
         let spendable =
             spendable + if is_short { OwnCoin::sum(&largest(&self.funds.coins)) } else { 0 };
-        if amount == 0 || needed > spendable {
+        if needed > spendable {
             return Err(FundsError::Funds { needed, spendable });
         }
         self.funds.take_wish(Wish::Withdraw { amount, to });

@@ -115,18 +115,21 @@ impl Store {
     pub fn put_order(&self, new: NewOrder) -> Result<(Sale, bool), Error> {
         let NewOrder { name, amount, memo, expires_in } = new;
         PaymentRequest::check_terms(Some(amount), &memo).map_err(SaleError::from)?;
+        let key = self.seed().payment_key();
         let made_at = |date: Date| {
             let expires =
                 expires_in.map(|life| date.later_by(life.seconds().saturating_mul(1000)).moment());
-            let bill = Bill::new(&self.seed().payment_key(), name.clone(), amount, expires);
+            let bill = Bill::new(&key, name.clone(), amount, expires).for_memo(&key, &memo);
             KeptBill { bill, created: date, memo: Some(memo.clone()) }
         };
-        let asked = made_at(self.date()?);
+        let asked = made_at(self.likely_date()?);
         let is_new = self.keep_bill(&asked)?;
         let lost = || self.error(Problem::Damaged("an order cannot be found".into()));
         let (number, known) = self.bill(&name)?.ok_or_else(lost)?;
         let is_same = match &known.memo {
-            Some(its_memo) => *its_memo == memo && known.bill == made_at(known.created).bill,
+            Some(its_memo) => {
+                *its_memo == memo && known.bill.for_memo(&key, &memo) == made_at(known.created).bill
+            }
             None => self.may_have_asked(&known.bill, &asked)?,
         };
         if !is_same {
@@ -135,11 +138,14 @@ impl Store {
         Ok((self.sale_of((number, known), &self.account()?)?, is_new))
     }
 
-    /// For an order that is known only from its payments. A buyer can add a memo if it had none.
+    /// For an order that is known only from its payments. For a bill of 0.9.0 only they tell the memo,
+    /// and a buyer can add one if it had none.
     fn may_have_asked(&self, known: &Bill, asked: &KeptBill) -> Result<bool, Error> {
         let payments = self.payments_towards(known.order())?;
         let has_memo = |memo: &String| {
-            memo.is_empty() || payments.iter().any(|it| it.is_for(known) && it.memo == *memo)
+            known.has_memo(&self.seed().payment_key(), memo).unwrap_or_else(|| {
+                memo.is_empty() || payments.iter().any(|it| it.is_for(known) && it.memo == *memo)
+            })
         };
         Ok(known.is_for_order_of(&asked.bill)
             && known.expires().is_some() == asked.bill.expires().is_some()
@@ -171,6 +177,7 @@ impl Store {
         {
             lines.extend(self.refunds_of(&got.sale_hash())?.into_iter().flatten());
         }
+        self.show(&mut lines).map_err(|it| self.error(it))?;
         let accepted = wallet.accepted().into_iter().find(|it| it.is_for(&kept.bill));
         let mut report = OrderReport::new(kept.bill, lines, accepted, wallet.likely_date());
         // The lost phone may have had an order with this name, unless the user has ruled that out.
@@ -218,7 +225,7 @@ impl Store {
         for sent in outgoing(&lines) {
             lines.extend(self.about(&Topic::Refund(sent.face.hash.reference()))?);
         }
-        self.show_withheld(&mut lines).map_err(|it| self.error(it))?;
+        self.show(&mut lines).map_err(|it| self.error(it))?;
         let note = outgoing(&lines).into_iter().find(|it| it.is_note() && it.is_undecided());
         let mut report = OrderReport::new(bill.clone(), lines, None, self.likely_date()?);
         if let Some(note) = note.filter(|_| report.state == OrderState::Sent && report.paid == 0)

@@ -140,16 +140,21 @@ fn daily_lines(
 }
 
 impl Store {
-    /// It counts back from the present balance, so it reads no line from before the period.
+    /// It counts back from the present balance, so it reads no line from before the period, and few
+    /// from after it.
     pub fn statement(&self, period: &Period) -> Result<Statement, Error> {
         let (start_ms, days @ [_, last_day]) = (period.start_ms(), period.days());
-        let (total, careers) = self.careers_since(start_ms)?;
+        let is_over = period.is_surely_over(self.unchecked_since_ms()?);
+        let end_ms = if is_over { period.end_ms() } else { u64::MAX };
+        let (total, careers, later) = self.careers_since(start_ms..end_ms)?;
         let all = careers.into_iter().flat_map(|(number, it)| daily_lines(number, it, period));
         let mut all = Vec::from_iter(all.filter(|(at_ms, _)| *at_ms >= start_ms));
         all.sort_by_key(|(at_ms, _)| *at_ms);
-        let opening = total.cast_signed() - all.iter().map(|(_, it)| it.change()).sum::<i64>();
+        let opening =
+            total.cast_signed() - later.change - all.iter().map(|(_, it)| it.change()).sum::<i64>();
         if let Some((at_ms, first)) = all.first()
             && period.day_of(*at_ms) > last_day
+            && later.first_ms.is_none_or(|it| *at_ms <= it)
             && (opening, &first.status) == (0, &TransferStatus::BroughtForward.name())
             && self.account()?.parts.diary.transfers.has_let_go()
         {
@@ -157,7 +162,7 @@ impl Store {
         }
 
         let within = all.partition_point(|(at_ms, _)| period.day_of(*at_ms) <= last_day);
-        if period.is_surely_over(self.unchecked_since_ms()?) {
+        if is_over {
             all.truncate(within);
         }
         let mut lines = Vec::from_iter(all.into_iter().scan(opening, |balance, (_, line)| {

@@ -58,7 +58,15 @@ impl Period {
     }
 
     pub(super) fn start_ms(&self) -> u64 {
-        let start = self.first.to_zoned_datetime(self.zone.clone());
+        self.start_of(self.first)
+    }
+
+    pub(super) fn end_ms(&self) -> u64 {
+        self.last.tomorrow().map_or(u64::MAX, |it| self.start_of(it))
+    }
+
+    fn start_of(&self, day: Date) -> u64 {
+        let start = day.to_zoned_datetime(self.zone.clone());
         start.map_or(u64::MAX, |it| it.timestamp().as_millisecond().max(0).cast_unsigned())
     }
 

@@ -1,5 +1,6 @@
 mod clocks;
 mod first_lines;
+mod long;
 
 use super::*;
 use crate::phone::store::Booked;

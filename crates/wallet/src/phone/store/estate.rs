@@ -15,7 +15,7 @@ use super::tally::Writing;
 use super::{DEPOSITS_VERSION, EXIT_VERSION, PAST_IDS_VERSION, Store, at, put_part, received};
 use crate::phone::older::unnamed_deposits;
 use crate::phone::{Address, Books, Error, Problem};
-use crate::{Event, Heir, IdSet};
+use crate::{Event, HandoverError, Heir, IdSet};
 
 const PAPERS: Format = Format::new(&[
     (1, Layout::Of062),
@@ -142,6 +142,17 @@ impl Papers {
 }
 
 impl Store {
+    /// Ask before the wallet turns read-only. The papers are smaller than the file, so few are weighed.
+    pub(in crate::phone) fn check_fits_in_estate(&self, most_bytes: u64) -> Result<(), Error> {
+        let size = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size";
+        let size: u64 =
+            at(&self.path, || Ok(self.connection.query_row(size, [], |it| it.get(0))?))?;
+        if size <= most_bytes || self.papers()?.encode().len() as u64 <= most_bytes {
+            return Ok(());
+        }
+        Err(HandoverError::TooLong.into())
+    }
+
     pub(in crate::phone) fn papers(&self) -> Result<Papers, Error> {
         let (exit, kept) = (self.exit()?.map(|to| to.key()), self.events(u32::MAX)?);
         let farewell = kept.iter().rfind(|it| it.event == Event::HandedOver).map(|it| it.number);

@@ -63,6 +63,10 @@ impl Database {
         Ok(())
     }
 
+    pub fn give_lock_up(&mut self) {
+        self.lock = None;
+    }
+
     pub fn has_unchecked_log(&self) -> bool {
         self.has_unchecked_log
     }

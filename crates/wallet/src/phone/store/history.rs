@@ -134,9 +134,9 @@ impl Store {
         Ok(lines)
     }
 
-    /// Every reader that gives lines to a user calls it. A withheld sale's notes are `queued`, as the
-    /// sale is.
-    pub(in crate::phone) fn show_withheld<'a>(
+    /// Every reader that gives lines to a user calls it. A line has the time from which a statement
+    /// counts it, and a withheld sale's notes are `queued`, as the sale is.
+    pub(in crate::phone) fn show<'a>(
         &self,
         entries: impl IntoIterator<Item = &'a mut Entry>,
     ) -> Result<(), Problem> {
@@ -144,7 +144,12 @@ impl Store {
             Direction::Outgoing(it) if it.is_note() && it.stage == OutgoingStage::Saved => Some(it),
             _ => None,
         };
-        let mut notes = entries.into_iter().filter_map(held_note).peekable();
+        let setbacks = self.setbacks().unwrap_or_default();
+        let dated = |it: &'a mut Entry| {
+            it.created_ms = setbacks.lines_time(it.payment.number, it.created_ms);
+            it
+        };
+        let mut notes = entries.into_iter().map(dated).filter_map(held_note).peekable();
         if notes.peek().is_some() {
             let wallet = self.wallet_with(Vec::new())?;
             notes

@@ -1,6 +1,7 @@
 //! Dating the history's lines, and keeping their revisions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use rusqlite::{OptionalExtension, params};
 use tallyfern_wire::Amount;
@@ -8,6 +9,7 @@ use tallyfern_wire::upgrade::{Format, Layout};
 
 use super::history::page_end;
 use super::sealing::Place;
+use super::sums::Later;
 use super::tally::Writing;
 use super::{HistoryLine, Store, at};
 use crate::parts::diary::entry::is_told;
@@ -169,15 +171,17 @@ impl Store {
         Ok(stored.and_then(|it| self.cipher.open(place, &it).ok()))
     }
 
-    /// The wallet's total, and by number each line that has begun or changed from that Unix time on.
+    /// The wallet's total, and by number each line that has begun or changed from the period's start
+    /// on. Lines that began after its end may only be summed up.
     pub(in crate::phone) fn careers_since(
         &self,
-        from_ms: u64,
-    ) -> Result<(Amount, BTreeMap<u64, Career>), Error> {
+        period_ms: Range<u64>,
+    ) -> Result<(Amount, BTreeMap<u64, Career>, Later), Error> {
         at(&self.path, || {
             let _one_moment = self.connection.unchecked_transaction()?;
             let setbacks = self.setbacks()?;
-            let (from, mut all) = ([page_end(Some(from_ms))], BTreeMap::<u64, Career>::new());
+            let (from, mut all) =
+                ([page_end(Some(period_ms.start))], BTreeMap::<u64, Career>::new());
             let query = "SELECT place, number, revised_ms, body FROM revisions";
             let mut query = self
                 .connection
@@ -194,8 +198,13 @@ impl Store {
                 career.worths.push((since_ms, Worth::default()));
             }
             let filter = format!("WHERE created_ms >= ?1 OR {REVISED_SINCE}");
-            let mut payments = self.entries(&filter, from)?;
-            self.show_withheld(&mut payments)?;
+            let (mut payments, mut later) = self.payments_since(&period_ms, &setbacks)?;
+            let revised = self.entries(&format!("WHERE {REVISED_SINCE}"), from)?;
+            revised.iter().for_each(|it| later.take_out(it));
+            let is_revised = BTreeSet::from_iter(revised.iter().map(|it| it.payment.number));
+            payments.retain(|it| !is_revised.contains(&it.payment.number));
+            payments.extend(revised);
+            self.show(&mut payments)?;
             let payments = payments.into_iter().map(HistoryLine::Payment);
             let transfer = |(created_ms, transfer)| HistoryLine::Transfer { created_ms, transfer };
             for line in payments.chain(self.transfers(&filter, from)?.into_iter().map(transfer)) {
@@ -209,7 +218,7 @@ impl Store {
                 career.set_worth(setbacks.lines_time(line.number(), created_ms), worth);
                 career.line = Some(line);
             }
-            Ok((self.read_wallet()?.holdings().total(), all))
+            Ok((self.read_wallet()?.holdings().total(), all, later))
         })
     }
 }

@@ -6,7 +6,7 @@ use rusqlite::params;
 
 use super::history::page_end;
 use super::{Entry, HistoryLine, Store, at};
-use crate::phone::{Error, Problem};
+use crate::phone::{Error, Problem, Transfer};
 
 /// Unspent notes have rows, and are no lines.
 const NO_LIMIT: i64 = -1;
@@ -31,8 +31,15 @@ impl Store {
         let &Selection { before, limit, ref created_ms, is_incoming } = selection;
         let [from, to] = [created_ms.start, created_ms.end].map(|it| page_end(Some(it)));
         let direction = is_incoming.map(|it| format!("AND (order_id IS NULL) = {it}"));
+        let setbacks = self.setbacks().unwrap_or_default();
+        // A line that has been set back counts from then, whatever its row says.
+        let [first, end] =
+            [created_ms.start, created_ms.end].map(|it| page_end(Some(setbacks.lines_before(it))));
+        let is_moved = end > first && to < i64::MAX;
+        let moved = if is_moved { format!("OR number < {end}") } else { String::new() };
         let filter = format!(
-            "WHERE number < ? AND created_ms >= ? AND created_ms < ? {} ORDER BY number DESC LIMIT ?",
+            "WHERE number < ? AND number >= {first} AND created_ms >= ? AND (created_ms < ? {moved}) {}
+            ORDER BY number DESC LIMIT ?",
             direction.unwrap_or_default()
         );
         at(&self.path, || {
@@ -46,12 +53,15 @@ impl Store {
                     .map(HistoryLine::Payment),
             );
             if is_incoming.is_none() {
-                let line = |(created_ms, transfer)| HistoryLine::Transfer { created_ms, transfer };
+                let line = |(dated_ms, transfer): (u64, Transfer)| {
+                    let created_ms = setbacks.lines_time(transfer.number, dated_ms);
+                    HistoryLine::Transfer { created_ms, transfer }
+                };
                 lines.extend(self.transfers(&filter, page)?.into_iter().map(line));
             }
             lines.sort_by_key(|line| std::cmp::Reverse(line.number()));
             lines.truncate(limit as usize);
-            self.show_withheld(lines.iter_mut().filter_map(HistoryLine::payment_mut))?;
+            self.show(lines.iter_mut().filter_map(HistoryLine::payment_mut))?;
             Ok(lines)
         })
     }

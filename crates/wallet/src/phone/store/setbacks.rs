@@ -59,6 +59,11 @@ impl Setbacks {
         self.all.iter().filter(|it| number <= it.line).map(|it| it.to_ms).fold(dated_ms, u64::min)
     }
 
+    /// The lines with lower numbers have been set back to before `at_ms`.
+    pub fn lines_before(&self, at_ms: u64) -> u64 {
+        self.all.iter().filter(|it| it.to_ms < at_ms).map(|it| it.line + 1).max().unwrap_or(0)
+    }
+
     pub fn revisions_time(&self, place: u64, dated_ms: u64) -> u64 {
         self.all
             .iter()

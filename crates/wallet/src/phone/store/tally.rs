@@ -144,6 +144,7 @@ impl<'a> Writing<'a> {
     pub fn mend(&mut self) -> Result<(), Problem> {
         if self.tally.is_broken {
             self.transaction.execute_batch("REINDEX")?;
+            super::sums::forget(&self.transaction)?;
             self.recount()?;
         }
         Ok(())
@@ -202,6 +203,12 @@ impl Store {
     pub(super) fn is_broken(&self) -> Result<bool, Problem> {
         let is_broken = |tally: Tally| tally.is_broken() || self.connection.has_unchecked_log();
         Ok(self.tally()?.is_some_and(is_broken))
+    }
+
+    /// Every later write fails, as one that was overtaken does.
+    pub(in crate::phone) fn stop_writing(&mut self) {
+        self.known.set(None);
+        self.connection.give_lock_up();
     }
 
     /// For the holder of the lock. The file itself then says if it is broken, so its log may go.

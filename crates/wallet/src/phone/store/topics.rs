@@ -133,6 +133,6 @@ impl Store {
             None => self.about(&Topic::Sent(reference))?.pop(),
             found => found,
         };
-        at(&self.path, || self.show_withheld(&mut found)).map(|()| found)
+        at(&self.path, || self.show(&mut found)).map(|()| found)
     }
 }

@@ -208,3 +208,20 @@ fn a_day_that_a_checked_clock_has_ended_has_no_unplaced_line() {
     it.sync().sell(10).at(24, 0).sell(20).at(25, 0).boot().sell(30);
     assert_eq!([it.day(15), it.day(16)], [(10, vec![]), (50, vec![])]);
 }
+
+#[test]
+fn the_history_has_a_line_that_was_set_back_where_the_statement_has_it() {
+    let mut device = Device::new();
+    device.sync().sell(10).at(1, WEEK).boot().sell(20).at(2, 0).sync().at(30, 0).sync().sell(30);
+    let times = |hours: std::ops::Range<i64>| {
+        let created_ms = unix_ms(hours.start)..unix_ms(hours.end);
+        let page =
+            crate::phone::Selection { before: None, limit: 9, created_ms, is_incoming: None };
+        Vec::from_iter(
+            device.rig.phone.store.select(&page).unwrap().iter().map(|it| it.created_ms()),
+        )
+    };
+    assert_eq!(times(0..YEAR), [30, 2, 0].map(unix_ms));
+    assert_eq!(times(1..3), [unix_ms(2)]);
+    assert_eq!(times(3..YEAR), [unix_ms(30)]);
+}
