@@ -9,6 +9,7 @@
 | Suspending and reinstating a stranger gave it a pass | It needs a tier first, as any stranger does | `the_operator_changes_only_what_it_names` |
 | Registering a number again reset `lookups_a_day` | It stays while the wallet does | The same |
 | A node that started on a full disk never left its admin address | It keeps trying | `the_address_is_left_once_the_disk_takes_it` |
+| 3,000 calls that waited for orders kept a core busy, and a paid one was answered up to 1.7 s late | An event wakes only its order's calls. The others read less often as they grow in number, so with 3,000 an expiry is told up to 12 s late | `an_orders_event_wakes_its_own_calls_and_few_others` |
 | A withdrawal of 0 was called too little money, and a full disk an I/O error | Each says what is wrong | |
 | The manual lacked a handed-over phone's `elsewhere` line | It has it | |
 

@@ -7,6 +7,7 @@
 
 mod access;
 pub mod batches;
+mod bells;
 mod clerk;
 mod consumers;
 mod daemon;

@@ -247,12 +247,19 @@ impl Purse {
     }
 }
 
-/// With no coverage the cap is stored all the same, and the next sync asks the relay for its float.
+/// Only a cap that is over the float needs the relay. With no coverage it is stored all the same.
 pub async fn set_cap(mut online: Online<'_>, cap: &TypedAmount) -> anyhow::Result<()> {
     online.phone.set_note_cap(online.printer.worth(cap)?)?;
-    if online.phone.wallet().note_float() != online.phone.wallet().note_cap() {
-        online.until(Needs::RelayAndChain, Phone::is_up_to_date).await?.ok();
-        online.finish().await;
+    if online.phone.wallet().note_float() < online.phone.wallet().note_cap() {
+        // Programs read its one line.
+        online.hush();
+        let synced = online.until(Needs::RelayAndChain, Phone::is_up_to_date).await?;
+        online.phone.go_offline().await;
+        if let Err(cause) = synced {
+            online.printer.warn(format_args!(
+                "warning: the cap is stored, and the next sync asks for its float: {cause}"
+            ));
+        }
     }
     show_till(online.phone.wallet(), online.printer);
     Ok(())

@@ -11,7 +11,7 @@ use crate::{LONG, shown};
 fn pages_after_a_dial_of(stall_ms: u64) -> usize {
     const ROWS: usize = 1200;
     let (mut world, pages) = (World::new(Shape::default()), Rc::new(Cell::new(0)));
-    (0..ROWS).for_each(|_| _ = world.pay(0, 1, 1000, LONG).unwrap());
+    (0..ROWS).for_each(|_| _ = world.pay(0, 1, 700, LONG).unwrap());
     let count = pages.clone();
     world.tap(move |frame, _| {
         if matches!((frame.from, frame.to), (Party::Phone(0), Party::Replica(..))) {

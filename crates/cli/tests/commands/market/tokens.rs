@@ -64,8 +64,9 @@ fn a_refund_after_the_backup_counts_against_a_token_after_a_restore() {
     let secret = token(&market, "alice", "till --may spend --daily-limit 1000");
     market.ok("wallet backup-office -w alice nightly");
     let reference = market.payments("alice")[0]["reference"].as_str().unwrap().to_owned();
-    let refund = format!("PUT /v1/history/{reference}/refunds/1?wait=60");
+    let refund = format!("PUT /v1/history/{reference}/refunds/1");
     Daemon::start(&market, "alice").client(&secret).expect(201, &refund, &json!({}));
+    market.ok("wallet sync -w alice --wait 90");
 
     crate::restoring::doubts::restore(&market, "found");
     let office = market.wallet_file("found").with_extension("wallet-office");

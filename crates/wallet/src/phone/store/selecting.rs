@@ -32,13 +32,14 @@ impl Store {
         let [from, to] = [created_ms.start, created_ms.end].map(|it| page_end(Some(it)));
         let direction = is_incoming.map(|it| format!("AND (order_id IS NULL) = {it}"));
         let setbacks = self.setbacks().unwrap_or_default();
-        // A line that has been set back counts from then, whatever its row says.
+        // A line that has been set back counts from then, whatever its row says. The plus signs
+        // keep SQLite from choosing another index for that.
         let [first, end] =
             [created_ms.start, created_ms.end].map(|it| page_end(Some(setbacks.lines_before(it))));
         let is_moved = end > first && to < i64::MAX;
-        let moved = if is_moved { format!("OR number < {end}") } else { String::new() };
+        let moved = if is_moved { format!("OR +number < {end}") } else { String::new() };
         let filter = format!(
-            "WHERE number < ? AND number >= {first} AND created_ms >= ? AND (created_ms < ? {moved}) {}
+            "WHERE number < ? AND +number >= {first} AND created_ms >= ? AND (created_ms < ? {moved}) {}
             ORDER BY number DESC LIMIT ?",
             direction.unwrap_or_default()
         );
