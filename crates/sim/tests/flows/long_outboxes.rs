@@ -35,6 +35,5 @@ fn pages_after_a_dial_of(stall_ms: u64) -> usize {
 #[test]
 fn a_slow_dial_does_not_slow_the_diary_of_a_long_outbox() {
     let [quick, slow] = [0, 2000].map(pages_after_a_dial_of);
-    eprintln!("PAGES {quick} {slow}");
     assert!(slow < 2 * quick, "{slow} pages, and {quick} after a quick dial");
 }

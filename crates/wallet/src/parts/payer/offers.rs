@@ -66,6 +66,11 @@ impl Offers {
         self.pace.most(dial_took_ms, has_letters, self.is_updating)
     }
 
+    /// See [`Pace::try_wider`].
+    pub fn try_wider_pace(&mut self) -> bool {
+        self.pace.try_wider()
+    }
+
     pub fn have_shown_wide_link(&self) -> bool {
         self.pace.is_wide()
     }

@@ -22,6 +22,9 @@ pub(crate) struct Pace {
     timed: Option<Batch>,
     /// The offers that the dial has carried.
     early: usize,
+    has_tried_wider: bool,
+    /// The batch that is timed has another ahead of it, so it cannot show that the link is narrow.
+    is_trying_wider: bool,
 }
 
 struct Batch {
@@ -47,6 +50,15 @@ impl Pace {
         self.offers == Some(MAX_BATCH)
     }
 
+    /// Tells whether to time a batch that goes behind another. That is done once, if only the dial
+    /// has told of the link.
+    pub fn try_wider(&mut self) -> bool {
+        let is_due = self.offers.is_none() && self.timed.is_none() && !self.has_tried_wider;
+        self.has_tried_wider |= is_due;
+        self.is_trying_wider |= is_due;
+        is_due
+    }
+
     pub fn on_dial(&mut self, offers: usize) {
         self.early = offers;
     }
@@ -62,7 +74,10 @@ impl Pace {
     pub fn on_pong(&mut self, pinged_ms: u64, now_ms: u64) {
         let Some(batch) = self.timed.take_if(|it| it.sent_ms <= pinged_ms) else { return };
         let took_ms = now_ms.saturating_sub(batch.sent_ms + batch.round_trip_ms);
-        self.offers = Some(in_a_batch(batch.offers, took_ms.max(LEAST_TOOK_MS)));
+        let offers = in_a_batch(batch.offers, took_ms.max(LEAST_TOOK_MS));
+        if !std::mem::take(&mut self.is_trying_wider) || offers >= WIDE_OFFERS {
+            self.offers = Some(offers);
+        }
     }
 }
 

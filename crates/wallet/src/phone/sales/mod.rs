@@ -115,20 +115,20 @@ impl Store {
     pub fn put_order(&self, new: NewOrder) -> Result<(Sale, bool), Error> {
         let NewOrder { name, amount, memo, expires_in } = new;
         PaymentRequest::check_terms(Some(amount), &memo).map_err(SaleError::from)?;
-        let (key, created) = (self.seed().payment_key(), self.likely_date()?);
+        let (key, created) = (self.seed().payment_key(), self.date()?);
         let wording = Wording { memo: &memo, life_s: expires_in.map(|it| it.seconds()) };
         let expiry_from = |date: Date| {
             wording.life_s.map(|life_s| date.later_by(life_s.saturating_mul(1000)).moment())
         };
-        let bill = Bill::new(&key, name.clone(), amount, expiry_from(created));
+        let bill = Bill::new(&key, name.clone(), amount, expiry_from(self.likely_date()?));
         let asked =
             KeptBill { bill: bill.worded(&key, wording), created, memo: Some(memo.clone()) };
         let is_new = self.keep_bill(&asked)?;
         let lost = || self.error(Problem::Damaged("an order cannot be found".into()));
         let (number, known) = self.bill(&name)?.ok_or_else(lost)?;
         let is_same = match (&known.memo, known.bill.has_wording(&key, wording)) {
-            (Some(it), _) => *it == memo && known.bill.expires() == expiry_from(known.created),
-            (None, Some(is_same)) => is_same,
+            (its_memo, Some(is_same)) => is_same && its_memo.iter().all(|it| *it == memo),
+            (Some(it), None) => *it == memo && known.bill.expires() == expiry_from(known.created),
             (None, None) => self.may_have_asked(&known.bill, &asked)?,
         };
         if !is_same || known.bill.amount() != amount {

@@ -77,6 +77,8 @@ impl OfferPaymentHandler<'_> {
         self.link.talk().say_offers(&batch);
         // The hello's offers stand beside a whole batch, once the phone has signed for them.
         let is_full = before < most && self.link.talk().offers.standing().len() >= most;
+        // Batches that each follow the last one's signature never fill up in that way.
+        let is_full = is_full || (batch.len() >= most && self.link.talk().offers.try_wider_pace());
         let link_ms = self.link.dial_and_round_trip_ms();
         if let Some((_, round_trip_ms)) = link_ms.filter(|_| is_full && most < MAX_BATCH)
             && self.link.talk().offers.on_full_batch(now_ms, round_trip_ms)
