@@ -90,9 +90,12 @@ impl DirectoryFeed {
 
     /// Why it lacks a later directory that it has seen.
     pub fn refusal(&self) -> Option<String> {
-        let (signed, cause) = self.refused().clone()?;
-        let serial = self.news_in(&signed)?.serial;
-        Some(format!("refuses directory {serial}: {cause}"))
+        let mut refused = self.refused();
+        let (signed, cause) = refused.as_ref()?;
+        let refusal =
+            self.news_in(signed).map(|it| format!("refuses directory {}: {cause}", it.serial));
+        refused.take_if(|_| refusal.is_none());
+        refusal
     }
 
     /// Says why it would refuse a directory, whatever keys came with that.

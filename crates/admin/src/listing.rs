@@ -29,18 +29,23 @@ impl Network {
         patience: Duration,
         is_awaited: impl Fn(&str) -> bool,
     ) -> Result<Overview> {
+        let patience = patience + RELOAD_SPACING * self.relays.len() as u32;
+        self.wait_until(patience, |it| it.lacking_directory(serial, &is_awaited)).await
+    }
+}
+
+impl Overview {
+    /// Each relay's replica and each tower that answers, `is_awaited`, and lacks that directory.
+    pub fn lacking_directory(&self, serial: u32, is_awaited: impl Fn(&str) -> bool) -> Vec<String> {
         let lack = |report: &Report| {
             let status = report.status.as_ref().filter(|_| is_awaited(&report.node))?;
             let refusal = status.directory_refusal.as_deref();
             let cause = refusal.unwrap_or("still runs on an older directory");
             (status.directory_serial()? < serial).then(|| format!("{} {cause}", report.node))
         };
-        let patience = patience + RELOAD_SPACING * self.relays.len() as u32;
-        self.wait_until(patience, |it| it.reports().filter_map(lack).collect()).await
+        self.reports().filter_map(lack).collect()
     }
-}
 
-impl Overview {
     /// Whether enough nodes answer for the chain and for every relay and group to work.
     pub fn has_quorums(&self) -> bool {
         let answering = |all: &[Report]| all.iter().filter(|it| it.status.is_some()).count();

@@ -27,14 +27,6 @@ impl Network {
         }
     }
 
-    /// The same, but it does not ask these nodes, and so waits for none of them.
-    pub fn without(&self, nodes: &[String]) -> Self {
-        let mut network = self.clone();
-        let relays = network.relays.iter_mut().map(|(_, replicas)| replicas);
-        relays.chain([&mut network.chain]).for_each(|all| all.retain(|it| !nodes.contains(&it.0)));
-        network
-    }
-
     /// Asks until `obstacles` finds none, and otherwise fails with the last ones.
     pub async fn wait_until(
         &self,
@@ -111,6 +103,13 @@ impl Overview {
         let unknown =
             electing.map(|it| format!("{} has no leader to say which towers it reaches", it.id));
         self.problems_beside(node, |_| false).into_iter().chain(unknown).collect()
+    }
+
+    /// The same for a tower, in an overview of the whole network.
+    pub fn why_tower_is_needed(&self, tower: &str) -> Vec<String> {
+        let mut around = self.clone();
+        around.groups.retain(|group| group.towers.iter().any(|it| it.node == tower));
+        around.why_needed(tower)
     }
 
     /// The replica that is away from a pair which has stopped. The pair's restart needs no third (R17).

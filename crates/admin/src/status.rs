@@ -75,6 +75,9 @@ pub struct ChainStatus {
     /// `None` from a release before 0.7.0. Only a leader has a mempool, and so a fee rate.
     #[serde(default)]
     pub replica: Option<Membership>,
+    /// From a leader: that of the directory which it hands out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub directory_serial: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

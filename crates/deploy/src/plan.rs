@@ -215,6 +215,10 @@ impl Plan {
         }
     }
 
+    pub(crate) fn serial(&self) -> u32 {
+        self.changes.iter().filter(|it| it.is_listed()).count() as u32
+    }
+
     pub fn directory(&self) -> Directory {
         let shape = &self.shape;
         let relay = |id| RelayEntry {
@@ -233,7 +237,7 @@ impl Plan {
         };
         Directory {
             authority: shape.authority().public(),
-            serial: self.changes.iter().filter(|it| it.is_listed()).count() as u32,
+            serial: self.serial(),
             chain: Vec::from_iter(shape.chain_nodes().map(|node| self.reach_public(node)))
                 .join(","),
             block_ms: shape.block_ms,

@@ -1,6 +1,7 @@
 //! The signed list of a network's relays, towers and parameters.
 
 mod difference;
+mod line;
 mod own;
 
 use std::collections::BTreeSet;
@@ -9,6 +10,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 pub use self::difference::{DirectoryDifference, DirectoryDigests};
+pub use self::line::Forebear;
 pub use self::own::{DirectoryFiles, OwnDirectory};
 use crate::codec::DecodeError;
 use crate::config::{FileError, read_toml};

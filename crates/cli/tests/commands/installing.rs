@@ -182,3 +182,16 @@ fn no_step_of_an_install_closes_the_folder_of_the_disks() {
     }
     assert_eq!(BTreeSet::from_iter(shell.read("modes").lines()), ["755"].into());
 }
+
+#[test]
+fn deploy_ends_though_its_remote_shell_leaves_a_tunnel() {
+    let (shell, hosts) = (Shell::new(), [0, 1, 2].map(|_| own_loopback().to_string()));
+    fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
+    // It lasts until the test's folder goes, or for a minute.
+    let tunnel = "mkdir tunnel 2>/dev/null && {
+        (for _ in $(seq 60); do [ ! -e tunnel ] || sleep 1; done; : >closed) >/dev/null & }";
+    fs::write(shell.path("remote.sh"), format!("{tunnel}\n{REMOTE_SHELL}")).unwrap();
+    shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
+    shell.ok("deploy stop --force --wait 5 --ssh 'sh remote.sh'");
+    assert!(!shell.path("closed").exists(), "it has waited for the tunnel");
+}

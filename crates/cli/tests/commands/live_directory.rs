@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use serde_json::Value;
+use tallyfern_chain::KnownDirectory;
 use tallyfern_deploy::deployment::Deployment;
 use tallyfern_wire::directory::Directory;
 
@@ -175,4 +176,30 @@ fn a_directory_that_does_not_follow_is_refused_and_reaches_no_host() {
     let installed =
         |host| shell.read(&format!("tallyfern-data/hosts/{}/installed.toml", shell.host(host)));
     assert!((2..=5).all(|host| installed(host).contains("serial = 0")));
+}
+
+#[tokio::test]
+async fn neither_an_old_file_nor_a_fork_takes_the_place_of_the_directory_that_nodes_have() {
+    let shell = Rehearsal::start("--block-ms 300 --relays 1");
+    let (first, first_text) = (shell.directory(), shell.read("tallyfern-data/directory.toml"));
+    shell.ok("deploy fee relay-0 --base 9 --ppm 1000 --key signing.key");
+    let latest = shell.directory();
+    let assert_chain_has_latest = async || {
+        let news = shell.chain().directory(KnownDirectory::of(&first)).await.unwrap();
+        assert_eq!(news.expect("it has the old one").verified(None), Ok(&latest));
+    };
+    (2..=5).for_each(|host| install(&shell, &shell.host(host), &first_text));
+    shell.ok("deploy restart chain");
+    assert_chain_has_latest().await;
+
+    let other = Directory { serial: 1, ..first.clone() }.following(&[first.as_forebear()]);
+    let fork = Directory { serial: 2, ..first.clone() }.following(&[other.as_forebear()]);
+    (2..=5).for_each(|host| install(&shell, &shell.host(host), &signed(&shell, &fork)));
+    eventually(|| {
+        let refusals = of_servers(&shell, "directory_refusal");
+        let refuses = |it: &Value| it.as_str().is_some_and(|it| it.contains("lacks a change"));
+        refusals.values().all(refuses).then_some(()).ok_or(format!("{refusals:?}"))
+    });
+    assert!(of_servers(&shell, "directory_serial").values().all(|it| it == 1));
+    assert_chain_has_latest().await;
 }

@@ -40,6 +40,7 @@ mod outdated;
 mod paying;
 mod preflight;
 mod quotas;
+mod reconciling;
 mod relays;
 mod releases;
 mod remote;

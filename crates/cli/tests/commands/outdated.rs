@@ -60,7 +60,7 @@ fn the_hosts_refuse_a_folder_that_lacks_a_change_or_has_gone_another_way() {
     fs::write(shell.path("remote.sh"), format!("echo Welcome\n{REMOTE_SHELL}")).unwrap();
     shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
     // As 0.2.0 wrote it.
-    let text = shell.read(STATE).replacen("version = 4", "version = 1", 1);
+    let text = shell.read(STATE).replacen("version = 5", "version = 1", 1);
     let lines = Vec::from_iter(
         text.lines().filter(|line| !line.starts_with("edits") && !line.starts_with("[settings")),
     );
@@ -117,7 +117,8 @@ fn the_hosts_refuse_a_folder_that_lacks_a_change_or_has_gone_another_way() {
 fn with_a_later_setting(earlier: &str) -> Shell {
     let (shell, hosts) = (Shell::new(), [0, 1, 2].map(|_| own_loopback().to_string()));
     fs::write(shell.path("hosts.txt"), hosts.join("\n")).unwrap();
-    fs::write(shell.path("remote.sh"), format!("echo Welcome\n{REMOTE_SHELL}")).unwrap();
+    let prologue = "echo Welcome; [ ! -e only ] || grep -qxF $1 only || exit 255";
+    fs::write(shell.path("remote.sh"), format!("{prologue}\n{REMOTE_SHELL}")).unwrap();
     shell.ok("deploy init hosts.txt --key signing.key --first-port 0");
     set(&shell, "tallyfern-data", earlier);
     copy(&shell, "tallyfern-data", "theirs");
@@ -129,6 +130,15 @@ fn with_a_later_setting(earlier: &str) -> Shell {
 const APPLY: &str = "deploy apply --ssh 'sh remote.sh'";
 /// It installs, and then the remote shell starts no node.
 const INSTALLED: &str = "exit status: 9";
+
+/// While no other host answers.
+fn apply_to_only(shell: &Shell, tower: u32, data: &str) {
+    let hosts = Vec::from_iter(shell.read("hosts.txt").lines().map(String::from));
+    fs::write(shell.path("only"), &hosts[shell.place_of(&format!("tower-{tower}"), &hosts)])
+        .unwrap();
+    shell.fails(&format!("{APPLY} tower-{tower} --data {data}"), 1, INSTALLED);
+    fs::remove_file(shell.path("only")).unwrap();
+}
 
 fn set(shell: &Shell, data: &str, line: &str) {
     fs::write(shell.path(data).join("settings.toml"), format!("[tower]\n{line}")).unwrap();
@@ -222,7 +232,7 @@ fn a_dead_hosts_successor_gets_the_settings_of_its_mates() {
     assert!(!said.contains(INSTALLED), "the new host has no settings");
 }
 
-/// Two copies of the folder have each made a change, and taken it to a host of its own.
+/// Two copies of the folder have each made a change, and taken it to the only host that it reached.
 fn assert_hosts_that_have_parted_ways_are_brought_together(
     key: &str,
     change: impl Fn(&Shell, &str, u32),
@@ -231,7 +241,7 @@ fn assert_hosts_that_have_parted_ways_are_brought_together(
     shell.ok("deploy fetch --data theirs --ssh 'sh remote.sh'");
     for (number, data) in (0..).zip(["tallyfern-data", "theirs"]) {
         change(&shell, data, number);
-        shell.fails(&format!("{APPLY} tower-{number} --data {data}"), 1, INSTALLED);
+        apply_to_only(&shell, number, data);
     }
     shell.fails(APPLY, 1, "is outdated");
     let fetched = shell
@@ -256,7 +266,6 @@ fn a_fetch_settles_on_one_of_two_groups_with_the_same_number() {
 }
 
 #[test]
-#[should_panic(expected = "no directory can have the changes of both")]
 fn a_fetch_settles_on_one_of_two_relays_with_the_same_number() {
     assert_one_of_two_places_is_chosen("add-relay", 3);
 }
@@ -310,4 +319,50 @@ fn an_outdated_copy_makes_no_new_authority() {
     let line = "deploy rotate authority --key signing.key --new-key new.key --data theirs";
     shell.fails(&format!("{line} --ssh 'sh remote.sh'"), 1, "is outdated");
     assert!(!shell.path("new.key").exists());
+}
+
+#[test]
+fn an_outdated_plan_is_refused_for_a_host_that_has_missed_the_same_change() {
+    let shell = with_a_later_setting("");
+    shell.ok("deploy fetch --data theirs --ssh 'sh remote.sh'");
+    shell.ok("policy --weight relay-0=60 --key signing.key");
+    apply_to_only(&shell, 0, "tallyfern-data");
+    for weight in ["relay-1=50", "relay-1=40"] {
+        shell.ok(&format!("policy --weight {weight} --key signing.key --data theirs"));
+    }
+    shell.fails(&format!("{APPLY} tower-1 --data theirs"), 1, "is outdated");
+}
+
+#[test]
+fn a_fetch_keeps_the_policy_that_most_hosts_have_beside_the_relay_of_a_longer_fork() {
+    let shell = with_a_later_setting("");
+    shell.ok("deploy fetch --data theirs --ssh 'sh remote.sh'");
+    let directory = |data| Deployment::open(&shell.path(data)).unwrap().directory();
+    shell.ok("policy --weight relay-0=60 --key signing.key");
+    [0, 1].into_iter().for_each(|tower| apply_to_only(&shell, tower, "tallyfern-data"));
+    set(&shell, "theirs", "max_disk_mib = 77\nmax_relay_mib = 20");
+    shell.ok("policy --weight relay-0=5 --key signing.key --data theirs");
+    shell.ok("deploy add-relay --key signing.key --data theirs");
+    apply_to_only(&shell, 2, "theirs");
+    let (ours, theirs) = (directory("tallyfern-data"), directory("theirs"));
+    assert!(theirs.check_follows(&ours).is_err());
+
+    shell.ok("deploy fetch --key signing.key --ssh 'sh remote.sh'");
+    let merged = directory("tallyfern-data");
+    assert_eq!((merged.policy(), merged.relays.len()), (ours.policy(), 3));
+    assert_eq!([&ours, &theirs].map(|it| merged.check_follows(it)), [Ok(()), Ok(())]);
+    shell.fails(APPLY, 1, INSTALLED);
+}
+
+#[test]
+#[should_panic(expected = "no directory can have the changes of both")]
+fn a_fetch_settles_on_one_of_two_copies_that_have_each_added_something_else() {
+    assert_hosts_that_have_parted_ways_are_brought_together(
+        "--key signing.key",
+        |shell, data, number| {
+            set(shell, data, "max_disk_mib = 77\nmax_relay_mib = 20");
+            let command = ["add-relay", "add-group"][number as usize];
+            shell.ok(&format!("deploy {command} --key signing.key --data {data}"));
+        },
+    );
 }

@@ -74,6 +74,7 @@ impl Nodes {
             fee_rate: 1,
             block_slots: 2000,
             used_slots: 40,
+            directory_serial: None,
             replica: None,
         };
         let chain = vec![start("chain".into(), Role::Chain(chain))];

@@ -1,58 +1,84 @@
 //! Taking a deployment's files to its hosts. The nodes that run take a later directory by themselves.
 
+use std::collections::BTreeSet;
 use std::fs;
 
-use anyhow::ensure;
-use tallyfern_admin::Overview;
+use anyhow::{Result, bail, ensure};
+use tallyfern_admin::{Overview, RELOAD_SPACING};
 
 use super::Operation;
+use super::reconciling::{Reconciler, answers};
+use super::replicas::family_name;
+use super::survey::{Survey, on_each};
 use crate::Node;
-
-fn answers(overview: &Overview, node: Node) -> bool {
-    overview.report(&node.to_string()).is_some_and(|it| it.status.is_some())
-}
 
 fn names(nodes: &[Node]) -> String {
     Vec::from_iter(nodes.iter().map(Node::to_string)).join(", ")
 }
 
-impl Operation<'_> {
-    /// Gives the hosts of `nodes` their files, starts what does not run, and waits until all are well.
-    /// A dead host keeps no directory from the others, but it makes this fail in the end.
-    pub async fn apply(&self, nodes: &[Node]) -> anyhow::Result<()> {
-        let deployment = self.deployment;
-        let (is_whole, overview) = (nodes == deployment.nodes(), self.overview().await);
-        let is_change = is_whole && !self.has_directory(&overview);
-        let dead_hosts = if is_change { self.dead_hosts(&overview) } else { Vec::new() };
-        self.check_and_install(nodes, &dead_hosts).await?;
-        let (unreached, nodes): (Vec<Node>, Vec<_>) =
-            nodes.iter().partition(|&&node| dead_hosts.contains(&deployment.host(node)));
-        let overview = self.overview().await;
-        let missing = nodes.iter().filter(|&&node| !answers(&overview, node));
-        let (replicas, others): (Vec<Node>, Vec<_>) =
-            missing.partition(|node| matches!(node, Node::Replica(..)));
-        self.launch(&others).await?;
-        // Towers must know a new relay before it has phones.
-        let towers = nodes.iter().copied().filter(|node| matches!(node, Node::Tower(_)));
-        self.wait_for_directory(&Vec::from_iter(towers)).await?;
-        self.launch(&replicas).await?;
-        self.wait_for_directory(&nodes).await?;
-        self.introduce_new_replicas(&nodes).await?;
+impl<'a> Operation<'a> {
+    /// Gives the hosts of `nodes` their files, makes what runs what is planned, and waits until all
+    /// are well. A dead host keeps nothing from the others, but it makes this fail in the end.
+    pub async fn apply(&self, nodes: &[Node]) -> Result<()> {
+        let survey = self.check(nodes).await?;
+        self.carry_out(nodes, &survey).await?;
+        let unreached = nodes.iter().copied().filter(|&it| survey.silence_at(it).is_some());
+        let (unreached, dead) =
+            (Vec::from_iter(unreached), Vec::from_iter(survey.silent()).join(", "));
         if !unreached.is_empty() {
             self.publish_if_all_have_it().await?;
-            anyhow::bail!(
-                "{} did not answer, so {} must get the change later. Run `deploy apply` again once \
+            bail!(
+                "{dead} did not answer, so {} must get the change later. Run `deploy apply` again once \
                  they are back or replaced",
-                dead_hosts.join(", "),
                 names(&unreached)
             );
+        } else if nodes == self.deployment.nodes() && !dead.is_empty() {
+            (self.tell)(format!(
+                "Passed over {dead}, which did not answer and has no node to run. `deploy forget-host` drops it"
+            ));
         }
-        let settled = self.settle(&nodes).await;
-        if is_whole && settled.is_ok() {
+        Ok(())
+    }
+
+    /// Takes the directory to every node that answers, well or not. If it lists nodes that have yet to
+    /// be started, moved or removed, or too few answer, the whole plan is carried out.
+    pub async fn spread_directory(&self) -> Result<()> {
+        let (deployment, nodes) = (self.deployment, self.deployment.nodes());
+        let (survey, overview) = (self.check(&nodes).await?, self.overview().await);
+        let is_pending = |&node: &Node| {
+            survey.lacks(node) || !deployment.replicas_beside(node, &overview).outdated().is_empty()
+        };
+        if !overview.has_quorums() || !survey.strays().is_empty() || nodes.iter().any(is_pending) {
+            self.carry_out(&nodes, &survey).await?;
+        } else {
+            self.hand_out_keys(&survey.behind())?;
+            self.hand_out_directory(&survey.behind())?;
+        }
+        let network = deployment.network();
+        let patience = self.patience + RELOAD_SPACING * network.relays.len() as u32;
+        let overview =
+            network.wait_until(patience, |it| self.lacking_directory(it, &nodes)).await?;
+        ensure!(overview.has_quorums(), "too few nodes answer now; `tallyfern status` says which");
+        let silent = Vec::from_iter(nodes.into_iter().filter(|&node| !answers(&overview, node)));
+        if !silent.is_empty() {
+            (self.tell)(format!(
+                "Passed over {}, which did not answer. Run `deploy apply` once they can run",
+                names(&silent)
+            ));
+        }
+        deployment.publish()
+    }
+
+    async fn carry_out(&self, nodes: &[Node], survey: &Survey<'a>) -> Result<()> {
+        let hosts = self.install(nodes, survey).await?;
+        let done = Reconciler::to_apply(self, (nodes, &hosts), survey).run().await;
+        let is_whole = nodes == self.deployment.nodes();
+        let is_complete = is_whole && nodes.iter().all(|&it| survey.silence_at(it).is_none());
+        if is_complete && done.is_ok() {
             self.wait_until_all_count().await?;
             self.wait_for_trunks().await?;
-            deployment.publish()?;
-        } else if is_whole {
+            self.deployment.publish()?;
+        } else if is_complete {
             // A full group stays unwell through every step that frees it.
             self.publish_if_all_have_it().await?;
         }
@@ -62,100 +88,119 @@ impl Operation<'_> {
                 "Some nodes still run {other}. Run `tallyfern deploy restart` next"
             ));
         }
-        settled
+        done
     }
 
-    /// Takes the directory to every node that answers, well or not, and starts none. If too few
-    /// answer, it is an [`Self::apply`].
-    pub async fn spread_directory(&self) -> anyhow::Result<()> {
-        let (nodes, overview) = (self.deployment.nodes(), self.overview().await);
-        if !overview.has_quorums() {
-            return self.apply(&nodes).await;
-        }
-        self.check_and_install(&nodes, &self.dead_hosts(&overview)).await?;
-        let overview = self.wait_for_directory(&nodes).await?;
-        ensure!(overview.has_quorums(), "too few nodes answer now; `tallyfern status` says which");
-        let silent = Vec::from_iter(nodes.into_iter().filter(|&node| !answers(&overview, node)));
-        if !silent.is_empty() {
-            (self.tell)(format!(
-                "Passed over {}, which did not answer. Run `deploy apply` once they can run",
-                names(&silent)
-            ));
-        }
-        self.deployment.publish()
-    }
-
-    /// Changes no host unless every check passes, on the hosts and in the nodes that run.
-    pub(super) async fn check_and_install(
-        &self,
-        nodes: &[Node],
-        dead_hosts: &[&str],
-    ) -> anyhow::Result<()> {
+    /// Asks every host and node whether it can take this plan. It changes none.
+    pub(super) async fn check(&self, nodes: &[Node]) -> Result<Survey<'a>> {
         let deployment = self.deployment;
         self.check_rehearsal_is_drained()?;
-        let is_whole = nodes == deployment.nodes();
-        let has_any =
-            |host: &&str| is_whole || nodes.iter().any(|&node| deployment.host(node) == *host);
-        let hosts = deployment.hosts().filter(has_any);
-        let hosts = Vec::from_iter(hosts.filter(|it| !dead_hosts.contains(it)));
         // An old release cannot read the files that this one writes.
         self.check_no_old_release_runs().await?;
         deployment.write_files()?;
-        self.check_not_outdated(hosts.iter().copied()).await?;
-        deployment.check_for_new_hosts(&hosts, &self.shell)?;
-        hosts.iter().try_for_each(|it| deployment.check_no_setting_is_dropped(it, &self.shell))?;
+        let (survey, overview) = (deployment.survey(&self.shell)?, self.overview().await);
+        deployment.check_against_reports(&overview)?;
+        self.check_silent_hosts_are_dead(nodes, &survey, &overview)?;
+        self.check_moves_can_end(&survey, &overview)?;
         self.check_chains_disk(nodes).await?;
         let signed = fs::read_to_string(deployment.signed_path())?;
-        deployment.network().check_directory(&signed).await?;
-        self.install(&hosts)?;
-        // A host may have rebooted before its turn.
-        self.check_no_old_release_runs().await
+        deployment.network().check_directory(&signed).await.map(|()| survey)
     }
 
-    /// Those that answer neither as a machine nor through a node, if the others can do without them.
-    fn dead_hosts(&self, overview: &Overview) -> Vec<&str> {
-        let (deployment, nodes) = (self.deployment, self.deployment.nodes());
-        let is_dead = |&host: &&str| {
-            !nodes.iter().any(|&node| deployment.host(node) == host && answers(overview, node))
-                && deployment.reach(host, &self.shell).is_err()
-        };
-        let dead = Vec::from_iter(deployment.hosts().filter(is_dead));
+    /// Gives the hosts of `nodes` that answer their files, and names those hosts.
+    pub(super) async fn install(
+        &self,
+        nodes: &[Node],
+        survey: &Survey<'a>,
+    ) -> Result<Vec<&'a str>> {
+        let (deployment, shell, mut hosts) = (self.deployment, &self.shell, survey.answering());
+        let settings = on_each(&hosts, |it| deployment.check_no_setting_is_dropped(it, shell));
+        settings.into_iter().try_for_each(|it| it.1)?;
+        if nodes != deployment.nodes() {
+            hosts.retain(|&host| nodes.iter().any(|&node| deployment.host(node) == host));
+        }
+        self.install_on(&hosts, &survey.behind())?;
+        // A host may have rebooted before its turn.
+        self.check_no_old_release_runs().await.map(|()| hosts)
+    }
+
+    /// A host that takes no login is passed over only if none of its nodes answers, no name asks for
+    /// it, and the network runs without it.
+    fn check_silent_hosts_are_dead(
+        &self,
+        nodes: &[Node],
+        survey: &Survey,
+        overview: &Overview,
+    ) -> Result<()> {
+        let (deployment, all) = (self.deployment, self.deployment.nodes());
         let can_work = |&node: &Node| {
             let family = deployment.shape().family_of(node);
-            let left = family.iter().filter(|&&it| !dead.contains(&deployment.host(it))).count();
+            let left = family.iter().filter(|&&it| survey.silence_at(it).is_none()).count();
             2 * left > family.len() || (matches!(node, Node::Tower(_)) && left >= 2)
         };
-        if nodes.iter().all(can_work) { dead } else { Vec::new() }
-    }
-
-    async fn settle(&self, nodes: &[Node]) -> anyhow::Result<()> {
-        self.wait_until_sound(nodes).await?;
-        // One that was only silent at the first look was not waited for.
-        self.wait_for_directory(nodes).await?;
-        self.wait_until_sound(nodes).await.map(drop)
-    }
-
-    async fn wait_for_directory(&self, nodes: &[Node]) -> anyhow::Result<Overview> {
-        let (network, serial) = (self.deployment.network(), self.deployment.directory().serial);
-        let names = std::collections::BTreeSet::from_iter(nodes.iter().map(Node::to_string));
-        network.wait_for_directory(serial, self.patience, |node| names.contains(node)).await
-    }
-
-    async fn publish_if_all_have_it(&self) -> anyhow::Result<()> {
-        let overview = self.overview().await;
-        let is_serving = overview.has_quorums() && self.lacking_trunks(&overview).is_empty();
-        if is_serving && self.has_directory(&overview) {
-            self.deployment.publish()?;
-            (self.tell)("Every node that answers has the directory, so it is published".into());
+        let runs = all.iter().any(|&it| answers(overview, it)) && all.iter().all(can_work);
+        for &node in nodes {
+            if let Some(cause) = survey.silence_at(node) {
+                let is_dead = nodes == all && runs && !answers(overview, node);
+                ensure!(is_dead, "{cause}. No host was changed");
+            }
         }
         Ok(())
     }
 
-    /// Whether every node that answers runs on this folder's.
-    fn has_directory(&self, overview: &Overview) -> bool {
-        let serial = self.deployment.directory().serial;
-        let statuses = overview.reports().filter_map(|it| it.status.as_ref());
-        statuses.filter_map(|it| it.directory_serial()).all(|it| it == serial)
+    /// Once a directory lists a node's new place, callers leave its old process.
+    fn check_moves_can_end(&self, survey: &Survey, overview: &Overview) -> Result<()> {
+        let (deployment, strays) = (self.deployment, survey.strays());
+        for node in deployment.nodes().into_iter().filter(|&it| !survey.is_listed(it)) {
+            let is_move = strays.iter().any(|it| it.is_running && it.planned == Some(node))
+                || deployment.replicas_beside(node, overview).is_moving();
+            let family = deployment.shape().family_of(node);
+            if let Some(&mate) =
+                family.iter().find(|&&it| is_move && survey.silence_at(it).is_some())
+            {
+                bail!(
+                    "{node} is to move, and cannot be spared while {}, the host of {mate}, does not \
+                     answer. No host was changed. Bring that host back, replace it, or move {node} back",
+                    deployment.host(mate)
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Those of `nodes` that answer and run on an earlier directory. A leader that only its followers
+    /// reach may do so too, and only it can commit a later one.
+    pub(super) fn lacking_directory(&self, overview: &Overview, nodes: &[Node]) -> Vec<String> {
+        let (deployment, names) =
+            (self.deployment, BTreeSet::from_iter(nodes.iter().map(Node::to_string)));
+        let firsts =
+            BTreeSet::from_iter(nodes.iter().map(|&it| deployment.shape().family_of(it)[0]));
+        let unseen = firsts
+            .into_iter()
+            .filter(|&it| deployment.replicas_beside(it, overview).follows_unseen_leader());
+        let unseen = unseen.map(|it| {
+            format!(
+                "{} follows a leader that does not answer here. Reach that host, switch it off, or move its replica",
+                family_name(it)
+            )
+        });
+        let serial = deployment.state.serial();
+        let chain = overview.chain.chain().and_then(|it| it.directory_serial);
+        let chain = chain.filter(|&it| it < serial && names.contains(&overview.chain.node));
+        let chain =
+            chain.map(|_| format!("{} still hands out an older directory", overview.chain.node));
+        let servers = overview.lacking_directory(serial, |it| names.contains(it));
+        servers.into_iter().chain(chain).chain(unseen).collect()
+    }
+
+    async fn publish_if_all_have_it(&self) -> Result<()> {
+        let (overview, nodes) = (self.overview().await, self.deployment.nodes());
+        let is_serving = overview.has_quorums() && self.lacking_trunks(&overview).is_empty();
+        if is_serving && self.lacking_directory(&overview, &nodes).is_empty() {
+            self.deployment.publish()?;
+            (self.tell)("Every node that answers has the directory, so it is published".into());
+        }
+        Ok(())
     }
 
     async fn overview(&self) -> Overview {

@@ -60,7 +60,7 @@ impl Deployment {
         if let Some(key) = key {
             replace_file(&self.signed_path(), &self.directory().signed_toml(key), PUBLIC)?;
         }
-        self.state.listings = self.state.listings_until_now();
+        self.state.note_directory();
         self.state.edits.push(rand::random());
         self.write_state()
     }

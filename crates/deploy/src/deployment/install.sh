@@ -1,5 +1,5 @@
 # shellcheck shell=sh disable=SC2154
-# Runs as root on one host, and puts in place what stage.sh has checked.
+# Runs as root on one host, and puts in place what stage.sh has checked. It stops no node.
 set -eu
 umask 022
 units=/etc/systemd/system
@@ -25,15 +25,6 @@ chmod 755 data
 chown root data
 chmod 700 secrets chain
 find data/ -mindepth 1 -maxdepth 1 -type d -perm /077 -exec chmod 700 {} +
-
-for unit in systemd/*.service; do
-    [ -e "$unit" ] && [ ! -e "incoming/$unit" ] || continue
-    node=${unit#systemd/tallyfern-}
-    systemctl stop "${unit#systemd/}"
-    systemctl disable "${unit#systemd/}"
-    rm -f "$units/${unit#systemd/}" "$unit" "config/${node%.service}.toml" \
-        "config/${node%.service}.keys" "secrets/${node%.service}.secrets"
-done
 
 mv bin/next bin/tallyfern
 # A node must have every key that the directory lists for it.

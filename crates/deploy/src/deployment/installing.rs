@@ -3,27 +3,65 @@
 use anyhow::{Context, ensure};
 
 use super::files::{HOST_NAME, unit_name};
+use super::outdated::EVIDENCE;
+use super::survey::{Stray, on_each};
 use super::{Deployment, KernelLimits, Operation, Shell, rehearsal};
 use crate::{EarlyPayments, Node};
 
 impl Operation<'_> {
-    pub(super) fn install(&self, hosts: &[&str]) -> anyhow::Result<()> {
-        let (deployment, root) = (self.deployment, self.deployment.root());
-        if deployment.state.hosting.is_rehearsal {
-            return hosts.iter().try_for_each(|host| {
-                deployment.stop_rehearsals_leftovers(host)?;
-                rehearsal::install(&deployment.host_folder(host))
-            });
+    /// `behind` are all the hosts with an earlier directory.
+    pub(super) fn install_on(&self, hosts: &[&str], behind: &[&str]) -> anyhow::Result<()> {
+        let root = self.deployment.root();
+        if self.deployment.is_rehearsal() {
+            return self.hand_out_directory(hosts);
         }
         if let Err(error) = self.stage(hosts) {
             // What a silent host keeps is replaced by the next `apply`.
             hosts.iter().for_each(|host| drop(self.shell.unstage(host, root)));
             return Err(error.context("no host was changed"));
         }
+        self.hand_out_keys(behind)?;
         hosts.iter().try_for_each(|host| {
             (self.tell)(format!("Installing on {host}"));
             self.shell.install(host, root)
         })
+    }
+
+    /// A directory spreads from any one host. So before the first has it, all have the keys that it
+    /// lists, and the plan, by which they refuse a folder that lacks it.
+    pub(super) fn hand_out_keys(&self, hosts: &[&str]) -> anyhow::Result<()> {
+        let (deployment, shell) = (self.deployment, &self.shell);
+        if deployment.is_rehearsal() {
+            return Ok(());
+        }
+        let names = [EVIDENCE[1], "config", "secrets"];
+        let hand =
+            |host| shell.hand(host, deployment.root(), &deployment.host_folder(host), &names);
+        on_each(hosts, hand).into_iter().try_for_each(|it| it.1)
+    }
+
+    pub(super) fn hand_out_directory(&self, hosts: &[&str]) -> anyhow::Result<()> {
+        let deployment = self.deployment;
+        hosts.iter().try_for_each(|host| {
+            let folder = deployment.host_folder(host);
+            if deployment.is_rehearsal() {
+                return rehearsal::install(&folder);
+            }
+            (self.tell)(format!("Installing on {host}"));
+            self.shell.hand(host, deployment.root(), &folder, &EVIDENCE[..1])
+        })
+    }
+
+    /// Stops it for good. Its data stays.
+    pub(super) fn remove(&self, Stray { host, name, .. }: &Stray) -> anyhow::Result<()> {
+        let deployment = self.deployment;
+        (self.tell)(format!("Stopping {name} on {host}"));
+        if !deployment.is_rehearsal() {
+            return self.shell.remove(host, deployment.root(), name);
+        }
+        let mut nodes = deployment.past_and_present_nodes().into_iter();
+        let node = nodes.find(|it| it.to_string() == *name).expect("a rehearsal finds no others");
+        rehearsal::stop(&deployment.host_folder(host), node)
     }
 
     fn stage(&self, hosts: &[&str]) -> anyhow::Result<()> {
@@ -53,7 +91,7 @@ impl Operation<'_> {
 }
 
 impl Deployment {
-    /// An install removes the nodes that are not the host's, so it must not reach another host's
+    /// `apply` removes the nodes that are not the host's, so it must not reach another host's
     /// machine. `units` are those that it has.
     pub(super) fn check_is_no_other_host(
         &self,
@@ -76,12 +114,5 @@ impl Deployment {
             self.root()
         );
         Ok(())
-    }
-
-    fn stop_rehearsals_leftovers(&self, host: &str) -> anyhow::Result<()> {
-        let folder = self.host_folder(host);
-        let mut gone =
-            self.past_and_present_nodes().into_iter().filter(|&it| !folder.config(it).exists());
-        gone.try_for_each(|node| rehearsal::stop(&folder, node))
     }
 }

@@ -20,6 +20,7 @@ mod own_disk;
 mod policy;
 mod preflight;
 mod receipts;
+mod reconciling;
 mod rehearsal;
 mod remote;
 mod replacing;
@@ -28,6 +29,9 @@ mod rotation;
 mod running;
 mod sealed;
 mod settings;
+mod sparing;
+mod survey;
+mod taking_back;
 mod towers;
 
 use std::fs::{self, File};
@@ -48,7 +52,7 @@ use tallyfern_admin::Network;
 use tallyfern_wire::RelayId;
 use tallyfern_wire::config::read_toml;
 use tallyfern_wire::crypto::{Secret, SignKey, VerifyKey};
-use tallyfern_wire::directory::Directory;
+use tallyfern_wire::directory::{Directory, Forebear};
 use tallyfern_wire::features::FeatureRules;
 
 use self::money::MoneyOrders;
@@ -59,9 +63,9 @@ use super::plan::Plan;
 use super::{Folder, Shape, Stage};
 use crate::Node;
 
-/// Version 3 has no `chain_key` or `listings`, version 2 no `settings` and no sites, and
-/// version 1 no `edits`.
-const VERSION: u8 = 4;
+/// Version 4 has no `line`, version 3 no `chain_key` or `listings`, version 2 no `settings` and no
+/// sites, and version 1 no `edits`.
+const VERSION: u8 = 5;
 const STATE_FILE: &str = "deployment.toml";
 
 /// What is chosen once, besides the shape.
@@ -87,9 +91,12 @@ struct State {
     /// A random number for each change, so that two files which have parted ways can be told apart.
     #[serde(default)]
     edits: Vec<u32>,
-    /// Names each directory that it has had, oldest first. Winding a relay down makes no new one.
+    /// Names each directory that it has had, oldest first. A change that can be merged makes no new one.
     #[serde(default)]
     listings: Vec<u32>,
+    /// Its latest directories, and those that it has merged.
+    #[serde(default)]
+    line: Vec<Forebear>,
     /// What `settings.toml` had at the last change. `None` if the plan does not know.
     settings: Option<Settings>,
     #[serde(default)]
@@ -105,10 +112,27 @@ struct State {
 
 impl State {
     fn directory(&self) -> Directory {
+        self.listed().following(&self.line)
+    }
+
+    fn serial(&self) -> u32 {
+        self.plan.serial() + self.tower_changes
+    }
+
+    /// So that the next directory names this one.
+    fn note_directory(&mut self) {
+        let serial = self.serial();
+        self.line.retain(|it| it.serial() != serial && it.is_recent_at(serial));
+        self.line.push(self.directory().as_forebear());
+        (self.version, self.listings) = (VERSION, self.listings_until_now());
+    }
+
+    /// The directory, without its forebears.
+    fn listed(&self) -> Directory {
         let listed = self.plan.directory();
         let mut directory = Directory {
             authority: self.authority,
-            serial: listed.serial + self.tower_changes,
+            serial: self.serial(),
             features: self.features.clone(),
             ..listed
         };
@@ -164,6 +188,7 @@ impl Deployment {
             tower_changes: 0,
             edits: Vec::new(),
             listings: Vec::new(),
+            line: Vec::new(),
             settings: None,
             features: plan.feature_rules(),
             new_keys: NewKeys::default(),
@@ -215,8 +240,8 @@ impl Deployment {
             state.version
         );
         state.check().with_context(|| path.display().to_string())?;
-        state.listings = state.listings_until_now();
-        Ok(Self { folder: Folder(dir.into()), state: State { version: VERSION, ..state }, _lock })
+        state.note_directory();
+        Ok(Self { folder: Folder(dir.into()), state, _lock })
     }
 
     /// The key in that file, if it is this network's.

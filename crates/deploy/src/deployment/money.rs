@@ -30,7 +30,10 @@ pub(super) struct MoneyOrders {
     withdrawals: Vec<Withdrawal>,
 }
 
-#[derive(Serialize, Deserialize)]
+/// What each relay charges, and what it still honours.
+pub(super) struct Fees(Vec<Fee>, Vec<HonouredFee>);
+
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Fee {
     relay: RelayId,
@@ -75,6 +78,14 @@ impl MoneyOrders {
             directory.treasury.withdrawals.extend(self.latest(entry.id).map(|it| it.order));
         }
         directory.treasury.honoured.clone_from(&self.honoured);
+    }
+
+    pub fn fees(&self) -> Fees {
+        Fees(self.fees.clone(), self.honoured.clone())
+    }
+
+    pub fn set_fees(&mut self, Fees(fees, honoured): &Fees) {
+        (self.fees, self.honoured) = (fees.clone(), honoured.clone());
     }
 
     fn latest(&self, relay: RelayId) -> Option<&Withdrawal> {

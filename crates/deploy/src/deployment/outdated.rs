@@ -8,9 +8,11 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
-use tallyfern_wire::directory::SignedDirectory;
+use tallyfern_admin::Overview;
+use tallyfern_wire::RelayId;
+use tallyfern_wire::directory::{Directory, SignedDirectory};
 
-use super::{Deployment, PlanCopy, Shell, State};
+use super::{Deployment, PlanCopy, Shell, State, rehearsal};
 use crate::folder::{PUBLIC, SECRET, replace_file};
 
 /// What a host's folder says of the plan that it was made from. One of 0.2.0 has only the first.
@@ -28,38 +30,34 @@ struct Found {
 impl Deployment {
     /// Against what earlier commands have written into this folder.
     pub(super) fn check_against_folder(&self) -> anyhow::Result<()> {
-        self.hosts().try_for_each(|host| self.check_against(host, &self.written_for(host)?))
+        self.hosts()
+            .try_for_each(|host| self.check_against(host, &self.written_for(host)?).map(drop))
     }
 
     pub(super) fn check_against_host(&self, host: &str, shell: &Shell) -> anyhow::Result<()> {
-        if self.state.hosting.is_rehearsal {
-            return self.check_against(host, &self.written_for(host)?);
-        }
-        let units = shell.units(host, self.root())?;
-        self.check_against(host, &self.installed_on(host, shell)?)?;
-        self.check_is_no_other_host(host, &units, shell)
+        self.check_evidence(host, &self.installed_on(host, shell)?, shell).map(drop)
     }
 
-    /// A host that has no plan yet cannot tell that ours is outdated, so the others are asked.
-    pub(super) fn check_for_new_hosts(&self, hosts: &[&str], shell: &Shell) -> anyhow::Result<()> {
-        let is_new =
-            |host: &&str| self.installed_on(host, shell).is_ok_and(|it| it[0].trim().is_empty());
-        if hosts.len() == self.hosts().count() || !hosts.iter().any(is_new) {
-            return Ok(());
+    /// Gives the host's directory, if it has one.
+    pub(super) fn check_evidence(
+        &self,
+        host: &str,
+        evidence: &Evidence,
+        shell: &Shell,
+    ) -> anyhow::Result<Option<Directory>> {
+        if self.state.hosting.is_rehearsal {
+            return self
+                .check_against(host, evidence)
+                .map(|_| rehearsal::installed(&self.host_folder(host)));
         }
-        for other in self.hosts().filter(|it| !hosts.contains(it)) {
-            // A dead host must not hold up the replacing of another.
-            let Ok(evidence) = self.installed_on(other, shell) else { continue };
-            self.check_against(other, &evidence)?;
-            self.check_no_setting_is_dropped(other, shell)?;
-        }
-        Ok(())
+        let units = shell.units(host, self.root())?;
+        let directory = self.check_against(host, evidence)?;
+        self.check_is_no_other_host(host, &units, shell).map(|()| directory)
     }
 
     /// Against every host and node that answers.
     pub async fn check_is_current(&self, shell: &Shell) -> anyhow::Result<()> {
-        let mut answering = self.hosts().filter(|host| self.reach(host, shell).is_ok());
-        answering.try_for_each(|host| self.check_against_host(host, shell))?;
+        self.survey(shell)?;
         self.check_against_nodes().await
     }
 
@@ -69,7 +67,10 @@ impl Deployment {
 
     /// They also speak for the hosts that a command leaves alone.
     pub(super) async fn check_against_nodes(&self) -> anyhow::Result<()> {
-        let overview = self.network().overview().await;
+        self.check_against_reports(&self.network().overview().await)
+    }
+
+    pub(super) fn check_against_reports(&self, overview: &Overview) -> anyhow::Result<()> {
         overview.reports().try_for_each(|report| {
             let serial = report.status.as_ref().and_then(|it| it.directory_serial());
             self.check_serial(&report.node, serial.unwrap_or(0))
@@ -92,8 +93,13 @@ impl Deployment {
         };
         let take_newest = |copies: &mut Vec<Found>| {
             let is_any_newer = copies.iter().any(|it| !self.state.includes(&it.state));
-            copies.sort_by_key(|it| (it.state.directory().serial, it.state.edits.len()));
-            copies.pop_if(|_| is_any_newer)
+            // A change that was confirmed has reached most hosts.
+            let rank = |Found { state, .. }: &Found| {
+                let hosts = copies.iter().filter(|it| state.includes(&it.state)).count();
+                (hosts, state.serial(), state.edits.len())
+            };
+            let newest = (0..copies.len()).max_by_key(|&place| rank(&copies[place]));
+            newest.filter(|_| is_any_newer).map(|place| copies.remove(place))
         };
         let mut on_hosts = copies(&|host| self.installed_on(host, shell));
         let installed = take_newest(&mut on_hosts);
@@ -106,8 +112,12 @@ impl Deployment {
         let is_rival = |chosen: &State, other: &State| {
             !chosen.includes(other) && other.directory() != chosen.directory()
         };
+        let can_absorb = |own: &State, other: &State| {
+            own.can_absorb(other, |relay| self.has_never_served(relay, (own, other), shell))
+        };
+        let terms = chosen.state.terms();
         for other in &mut on_hosts {
-            if is_rival(&chosen.state, &other.state) && !chosen.state.can_absorb(&other.state) {
+            if is_rival(&chosen.state, &other.state) && !can_absorb(&chosen.state, &other.state) {
                 std::mem::swap(&mut chosen, other);
             }
         }
@@ -115,7 +125,7 @@ impl Deployment {
             let parted =
                 format!("the directories of {} and {} have parted ways", chosen.host, other.host);
             ensure!(
-                chosen.state.can_absorb(&other.state),
+                can_absorb(&chosen.state, &other.state),
                 "{parted}, and no directory can have the changes of both"
             );
             ensure!(key.is_some(), "{parted}; add --key to sign one that has the changes of both");
@@ -134,9 +144,9 @@ impl Deployment {
             }
             if let Some(key) = key.filter(|_| is_rival(&self.state, &state)) {
                 signer = Some(self.signing_key(key)?);
-                self.state.absorb(&state);
+                self.state.absorb(&state, &terms);
                 tell(format!(
-                    "{host} has changes that this plan lacks. A new directory has those of its directory, and `apply` will undo any others."
+                    "{host} has changes that this plan lacks. A new directory follows both, with the fees and the policy that most hosts have. `apply` will undo the rest."
                 ));
             } else if self.state.overrule(&state) {
                 tell(format!("{host} has changes that this plan lacks. `apply` will undo them."));
@@ -149,12 +159,32 @@ impl Deployment {
         Ok(Some(host))
     }
 
-    pub(super) fn has_this_plan(&self, host: &str, shell: &Shell) -> bool {
-        let copy = self.installed_on(host, shell).and_then(|it| self.copy_in(host, &it));
-        matches!(copy, Ok(Some(found)) if found.state.includes(&self.state))
+    /// A relay first serves once all its replicas run, and one that `other` has put elsewhere never has.
+    fn has_never_served(
+        &self,
+        relay: RelayId,
+        (own, other): (&State, &State),
+        shell: &Shell,
+    ) -> bool {
+        other.plan.shape.replicas_of(relay).any(|node| {
+            let elsewhere = other.plan.host(node).filter(|&it| own.plan.host(node) != Some(it));
+            let is_first_seat = [own, other].iter().all(|it| it.plan.seats_beside(node).is_empty());
+            is_first_seat
+                && elsewhere
+                    .is_some_and(|host| self.has_data_on(host, node, shell).is_ok_and(|it| !it))
+        })
     }
 
-    fn check_against(&self, host: &str, evidence: &Evidence) -> anyhow::Result<()> {
+    pub(super) fn has_this_plan(&self, host: &str, shell: &Shell) -> bool {
+        self.state_on(host, shell).is_some_and(|it| it.includes(&self.state))
+    }
+
+    pub(super) fn state_on(&self, host: &str, shell: &Shell) -> Option<State> {
+        Some(self.copy_in(host, &self.installed_on(host, shell).ok()?).ok()??.state)
+    }
+
+    fn check_against(&self, host: &str, evidence: &Evidence) -> anyhow::Result<Option<Directory>> {
+        let mut installed = None;
         if !evidence[0].trim().is_empty() {
             let unreadable = || format!("the {} of {host} is in the way", EVIDENCE[0]);
             let signed: SignedDirectory = toml::from_str(&evidence[0]).with_context(unreadable)?;
@@ -162,14 +192,16 @@ impl Deployment {
             let theirs = theirs.map_err(anyhow::Error::msg).with_context(unreadable)?;
             let ours = self.directory();
             self.check_serial(host, theirs.serial)?;
-            let is_same = theirs.serial < ours.serial || *theirs == ours;
+            let is_same =
+                *theirs == ours || theirs.serial < ours.serial && !theirs.has_parted_from(&ours);
             ensure!(
                 is_same,
-                self.outdated(format!("{host} has another directory {}", ours.serial))
+                self.outdated(format!("{host} has another directory {}", theirs.serial))
             );
+            installed = Some(theirs.clone());
         }
         let newer = self.copy_in(host, evidence)?.filter(|it| !self.state.includes(&it.state));
-        let Some(Found { state, .. }) = newer else { return Ok(()) };
+        let Some(Found { state, .. }) = newer else { return Ok(installed) };
         let ours = self.state.settings.clone().unwrap_or_default();
         let setting = state.settings.unwrap_or_default().beyond(&ours).into_iter().next();
         let example = setting.map_or(String::new(), |it| format!(", such as {it}"));
@@ -177,7 +209,7 @@ impl Deployment {
     }
 
     fn check_serial(&self, holder: &str, theirs: u32) -> anyhow::Result<()> {
-        let ours = self.directory().serial;
+        let ours = self.state.serial();
         let cause = || format!("it ends at directory {ours}, and {holder} has directory {theirs}");
         ensure!(theirs <= ours, self.outdated(cause()));
         Ok(())
@@ -199,9 +231,11 @@ impl Deployment {
             let PlanCopy { deployment, signed_directory } =
                 PlanCopy::open(sealed, &self.shape().secret)?;
             // Its own error would quote the line, which may be the secret.
-            let state: State =
+            let mut state: State =
                 toml::from_str(&deployment).ok().context("a later release wrote it")?;
-            state.check().map(|()| Some(Found { host: host.into(), state, signed_directory }))
+            state.check()?;
+            state.note_directory();
+            anyhow::Ok(Some(Found { host: host.into(), state, signed_directory }))
         };
         read().with_context(|| format!("the {} of {host} is in the way", EVIDENCE[1]))
     }
@@ -221,7 +255,7 @@ impl Deployment {
         Ok([directory?, sealed?])
     }
 
-    fn installed_on(&self, host: &str, shell: &Shell) -> anyhow::Result<Evidence> {
+    pub(super) fn installed_on(&self, host: &str, shell: &Shell) -> anyhow::Result<Evidence> {
         match self.state.hosting.is_rehearsal {
             true => self.written_for(host),
             false => shell.read(host, self.root(), EVIDENCE),
@@ -232,8 +266,7 @@ impl Deployment {
 impl State {
     /// Whether it is `other`, was made from it, or has overruled it.
     fn includes(&self, other: &Self) -> bool {
-        other.edits.iter().all(|it| self.edits.contains(it))
-            && self.directory().serial >= other.directory().serial
+        other.edits.iter().all(|it| self.edits.contains(it)) && self.serial() >= other.serial()
     }
 
     /// Tells whether `other` had gone another way. If hosts have both plans, one must give way, or

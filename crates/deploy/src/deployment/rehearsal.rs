@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
+use tallyfern_wire::directory::Directory;
 
 use super::make_folder;
 use crate::Folder;
@@ -20,6 +21,10 @@ pub(super) const INSTALLED_DIRECTORY: &str = "installed.toml";
 pub(super) fn install(folder: &Folder) -> anyhow::Result<()> {
     let signed = fs::read_to_string(folder.directory())?;
     replace_file(&folder.0.join(INSTALLED_DIRECTORY), &signed, PUBLIC)
+}
+
+pub(super) fn installed(folder: &Folder) -> Option<Directory> {
+    Directory::read(&folder.0.join(INSTALLED_DIRECTORY), None).ok()
 }
 
 /// In a folder of an earlier release, the nodes have run on the directory that it has.

@@ -1,9 +1,12 @@
 //! Hosts that are reached by a remote shell, and run their nodes under systemd.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::Seek;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -11,6 +14,7 @@ use process_control::{ChildExt, Control};
 
 use super::files::{HOST_FOLDERS, HOST_NAME, unit_name};
 use super::outdated::EVIDENCE;
+use super::survey::Process;
 use crate::Folder;
 use crate::Node;
 
@@ -25,12 +29,12 @@ pub struct Shell {
     /// For each script.
     patience: Duration,
     /// Hosts that have been late once. They are not waited for again.
-    silent: RefCell<BTreeSet<String>>,
+    silent: Mutex<BTreeSet<String>>,
 }
 
 impl Shell {
     pub fn new(words: Vec<String>, patience: Duration) -> Self {
-        Self { words, patience: patience.max(LEAST_PATIENCE), silent: RefCell::default() }
+        Self { words, patience: patience.max(LEAST_PATIENCE), silent: Mutex::default() }
     }
 
     /// Runs scripts on this machine, in `folder`.
@@ -49,35 +53,61 @@ impl Shell {
         program: &Path,
         may_move_cutoffs: bool,
     ) -> anyhow::Result<String> {
-        let binary = std::fs::File::open(program)
-            .with_context(|| format!("cannot read {}", program.display()))?;
+        let binary =
+            File::open(program).with_context(|| format!("cannot read {}", program.display()))?;
         let upload = Duration::from_secs(binary.metadata()?.len() / SLOWEST_UPLOAD_BYTES_A_SECOND);
         let script = format!("set -e; mkdir -p {root}/bin; cat > {root}/bin/next");
         self.run_within(self.patience + upload, host, &script, binary.into())?;
-        let mut tar = Command::new("tar");
-        tar.arg("-cC").arg(&folder.0).args(EVIDENCE).args(HOST_FOLDERS).arg(HOST_NAME);
-        let mut tar = tar.stdout(Stdio::piped()).spawn().context("cannot start `tar`")?;
         let script = format!(
             "root={root}\nexport TALLYFERN_MOVE_CUTOFFS={may_move_cutoffs}\n{}",
             include_str!("stage.sh")
         );
-        let staged = self.run(host, &script, tar.stdout.take().expect("it is piped").into());
-        if staged.is_err() {
-            // A remote shell that hangs may have left a child that holds the pipe.
-            tar.kill()?;
-        }
-        let packed = tar.wait()?;
-        let printed = staged?;
-        ensure!(packed.success(), "`tar` could not pack {}", folder.0.display());
-        Ok(printed)
+        let names = [&EVIDENCE[..], &HOST_FOLDERS, &[HOST_NAME]].concat();
+        self.run(host, &script, packed(folder, &names)?.into())
+    }
+
+    /// Replaces the host's plan, keys or directory with those among the `names` in `folder`.
+    pub(super) fn hand(
+        &self,
+        host: &str,
+        root: &str,
+        folder: &Folder,
+        names: &[&str],
+    ) -> anyhow::Result<()> {
+        let script = format!("root={root}\n{}", include_str!("hand.sh"));
+        self.run(host, &script, packed(folder, names)?.into()).map(drop)
+    }
+
+    /// By the name of each node that is installed there.
+    pub(super) fn processes(
+        &self,
+        host: &str,
+        root: &str,
+    ) -> anyhow::Result<BTreeMap<String, Process>> {
+        let script = format!("root={root}\n{}", include_str!("processes.sh"));
+        let process = |line: &str| {
+            let mut words = line.strip_prefix("tallyfern-node ")?.split_whitespace();
+            // It goes into scripts as it is.
+            let is_plain = |c: char| c.is_ascii_alphanumeric() || ".-".contains(c);
+            let name = words.next().filter(|it| it.chars().all(is_plain))?.to_owned();
+            Some(match words.next()? {
+                "runs" => (name, Process::Running(words.next().map(String::from))),
+                _ => (name, Process::Stopped),
+            })
+        };
+        Ok(self.run(host, &script, Stdio::null())?.lines().filter_map(process).collect())
+    }
+
+    pub(super) fn remove(&self, host: &str, root: &str, node: &str) -> anyhow::Result<()> {
+        let script = format!("root={root} node={node}\n{}", include_str!("remove.sh"));
+        self.run(host, &script, Stdio::null()).map(drop)
     }
 
     pub(super) fn unstage(&self, host: &str, root: &str) -> anyhow::Result<()> {
         self.run(host, &format!("rm -rf {root}/incoming {root}/bin/next"), Stdio::null()).map(drop)
     }
 
-    /// Makes the host's program, configs and units those that were staged. Nodes that it no longer
-    /// has are stopped, and their data stays.
+    /// Makes the host's program, configs and units those that were staged.
     pub(super) fn install(&self, host: &str, root: &str) -> anyhow::Result<()> {
         let script = format!("root={root}\n{}", include_str!("install.sh"));
         self.run(host, &script, Stdio::null()).map(drop)
@@ -145,30 +175,53 @@ impl Shell {
         input: Stdio,
     ) -> anyhow::Result<Vec<u8>> {
         let (program, options) = self.words.split_first().context("the remote shell is empty")?;
-        ensure!(!self.silent.borrow().contains(host), "{host} has stopped answering");
+        ensure!(!self.silent().contains(host), "{host} has stopped answering");
         // ssh gives its command to root's login shell, which may be of another kind.
         let script = format!("sh -c '{}'", script.replace('\'', r"'\''"));
         let mut command = Command::new(program);
         command.args(options).args([host, &script]);
-        let child = command.stdin(input).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
-        let child = child.with_context(|| format!("cannot start `{program}`"))?;
-        let waited =
-            child.controlled_with_output().time_limit(limit).terminate_for_timeout().wait();
-        let Some(output) = waited? else {
-            self.silent.borrow_mut().insert(host.into());
+        // Not pipes, which a tunnel that the remote shell leaves running would keep open.
+        let (printed, said) = (tempfile::tempfile()?, tempfile::tempfile()?);
+        let child =
+            command.stdin(input).stdout(printed.try_clone()?).stderr(said.try_clone()?).spawn();
+        let mut child = child.with_context(|| format!("cannot start `{program}`"))?;
+        let Some(status) = child.controlled().time_limit(limit).terminate_for_timeout().wait()?
+        else {
+            self.silent().insert(host.into());
             bail!(
                 "{host} has not finished a script in {} s. If it is only slow, raise --wait",
                 limit.as_secs()
             );
         };
-        let output = output.into_std_lossy();
-        let said = String::from_utf8_lossy(&output.stderr);
-        ensure!(
-            output.status.success(),
-            "`{program}` failed on {host} ({}): {}",
-            output.status,
-            said.trim()
-        );
-        Ok(output.stdout)
+        if !status.success() {
+            let (status, said) = (status.into_std_lossy(), written_to(&said)?);
+            bail!(
+                "`{program}` failed on {host} ({status}): {}",
+                String::from_utf8_lossy(&said).trim()
+            );
+        }
+        written_to(&printed)
     }
+
+    fn silent(&self) -> MutexGuard<'_, BTreeSet<String>> {
+        self.silent.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// It leaves the file's offset alone, which a process that still writes there shares.
+fn written_to(file: &File) -> anyhow::Result<Vec<u8>> {
+    let mut bytes = vec![0; file.metadata()?.len().try_into()?];
+    Ok(file.read_exact_at(&mut bytes, 0).map(|()| bytes)?)
+}
+
+/// A tar of the `names` in `folder`. It has secrets, so it lies there too, under no name.
+fn packed(folder: &Folder, names: &[&str]) -> anyhow::Result<File> {
+    let (mut file, mut tar) = (tempfile::tempfile_in(&folder.0)?, Command::new("tar"));
+    let packed = tar.arg("-cC").arg(&folder.0).args(names).stdout(file.try_clone()?).status();
+    ensure!(
+        packed.context("cannot start `tar`")?.success(),
+        "`tar` could not pack {}",
+        folder.0.display()
+    );
+    Ok(file.rewind().map(|()| file)?)
 }

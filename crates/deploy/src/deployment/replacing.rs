@@ -3,6 +3,7 @@
 use anyhow::{Context, ensure};
 
 use super::Operation;
+use super::reconciling::Reconciler;
 use crate::Node;
 
 /// Each copies a whole relay over the links between the sites, which payments use too.
@@ -16,11 +17,11 @@ impl Operation<'_> {
         let mut nodes = self.deployment.nodes();
         nodes.retain(|&node| self.deployment.site(node).is_some_and(is_there));
         ensure!(!nodes.is_empty(), "no site with nodes is called {site:?}; see `deploy list`");
-        self.check_and_install(&nodes, &[]).await?;
+        self.install(&nodes, &self.check(&nodes).await?).await?;
         let (replicas, others): (Vec<_>, Vec<_>) =
             nodes.into_iter().partition(|node| matches!(node, Node::Replica(..)));
         for batch in [&others[..]].into_iter().chain(replicas.chunks(REPLICAS_AT_ONCE)) {
-            let brought_up = self.bring_up(batch).await;
+            let brought_up = Reconciler::to_start(self, batch).run().await;
             brought_up.context("the site is not whole yet; the same command goes on from here")?;
         }
         Ok(())

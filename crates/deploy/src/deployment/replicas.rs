@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
-use tallyfern_admin::{Overview, Report};
+use tallyfern_admin::Overview;
 use tallyfern_wire::crypto::SignKey;
 
-use super::{Deployment, Operation};
+use super::{Deployment, Operation, Shell};
 use crate::{Folder, GO_ON_FILE, Hosts, Node};
 
-fn family_name(replica: Node) -> String {
+pub(super) fn family_name(replica: Node) -> String {
     replica.server().map_or(Node::Chain(None).to_string(), |it| it.to_string())
 }
 
@@ -50,6 +50,7 @@ impl Deployment {
         name: &str,
         host: &str,
         key: &SignKey,
+        shell: &Shell,
     ) -> anyhow::Result<Node> {
         let node = match self.select(&[name.into()])?[..] {
             [node @ (Node::Chain(Some(_)) | Node::Replica(..))] => node,
@@ -63,15 +64,17 @@ impl Deployment {
         if host == self.host(node) {
             return self.save(Some(key)).map(|()| node);
         }
-        (self.check_spare(node).await)
-            .with_context(|| format!("{node} would start empty, and cannot be spared"))?;
-        let public = Hosts::listen_on(&host, self.state.next_port(&host)?);
-        let at = self.state.plan.addresses_mut(node);
-        (at.host, at.public, at.admin) = (Some(host.clone()), public, None);
-        let private = Hosts::listen_on(&host, self.state.next_port(&host)?);
-        self.state.plan.addresses_mut(node).private = Some(private);
+        if !self.take_move_back(node, &host, shell) {
+            (self.check_spare(node).await)
+                .with_context(|| format!("{node} would start empty, and cannot be spared"))?;
+            let public = Hosts::listen_on(&host, self.state.next_port(&host)?);
+            let at = self.state.plan.addresses_mut(node);
+            (at.host, at.public, at.admin) = (Some(host.clone()), public, None);
+            let private = Hosts::listen_on(&host, self.state.next_port(&host)?);
+            self.state.plan.addresses_mut(node).private = Some(private);
+            *self.state.plan.seats.entry(node.to_string()).or_default() += 1;
+        }
         self.state.settle(node)?;
-        *self.state.plan.seats.entry(node.to_string()).or_default() += 1;
         self.state.tower_changes += 1;
         self.save(Some(key)).map(|()| node)
     }
@@ -79,39 +82,9 @@ impl Deployment {
     fn hosts_of(&self, nodes: Vec<Node>) -> Vec<String> {
         nodes.into_iter().map(|node| self.host(node).into()).collect()
     }
-
-    /// Whether the replica runs on a config from before a mate was added or moved.
-    fn has_other_mates(&self, replica: Node, overview: &Overview) -> bool {
-        let own = overview.report(&replica.to_string()).and_then(Report::membership);
-        let planned = (
-            self.shape().family_of(replica).len(),
-            self.state.plan.seats_beside(replica).iter().sum(),
-        );
-        own.is_some_and(|it| (it.replicas, it.moves) != planned)
-    }
 }
 
 impl Operation<'_> {
-    /// A replica reads its mates' addresses at its start. One that was added or moved cannot be well
-    /// before they all have, so it is not waited for.
-    pub(super) async fn introduce_new_replicas(&self, nodes: &[Node]) -> anyhow::Result<()> {
-        let (deployment, network) = (self.deployment, self.deployment.network());
-        let overview = network.overview().await;
-        let unaware = nodes.iter().copied().filter(|&it| deployment.has_other_mates(it, &overview));
-        let unaware = Vec::from_iter(unaware);
-        let is_new = |node: &Node| {
-            let own = overview.report(&node.to_string()).and_then(Report::membership);
-            let has_moved = deployment.state.plan.seats.contains_key(&node.to_string());
-            (has_moved || matches!(node, Node::Chain(Some(3)) | Node::Replica(_, 3)))
-                && !unaware.contains(node)
-                && own.is_none_or(|it| !it.is_ready)
-        };
-        let new =
-            Vec::from_iter(deployment.nodes().into_iter().filter(is_new).map(|it| it.to_string()));
-        let restart = |node| self.control("Restarting", "restart", node);
-        network.without(&new).restart(&unaware, self.patience, restart).await
-    }
-
     pub(super) async fn wait_until_all_count(&self) -> anyhow::Result<()> {
         let growing = |overview: &Overview| {
             overview

@@ -13,10 +13,10 @@ use tallyfern_wire::crypto::digest;
 use tallyfern_wire::directory::MAX_GROUP_TOWERS;
 
 use super::files::unit_name;
+use super::reconciling::Reconciler;
 use super::{Deployment, Machine, Shell, rehearsal};
 use crate::{Folder, Node, Stage};
 
-const POLL_PAUSE: Duration = Duration::from_millis(250);
 /// The first release that speaks this one's protocols.
 const OLDEST_MATE: [u32; 2] = [0, 9];
 /// A node's first start makes one of these in its data folder. The second is an older chain's.
@@ -40,6 +40,13 @@ pub(super) fn version_before(report: &Report, release: [u32; 2]) -> Option<&str>
     report.status.as_ref().filter(|it| it.is_before(release)).map(|it| &*it.version)
 }
 
+fn relays_of<'a>(overview: &'a Overview, nodes: &'a [Node]) -> impl Iterator<Item = &'a RelayView> {
+    let is_named = |relay: &&RelayView| {
+        nodes.iter().any(|it| matches!(it, Node::Replica(id, _) if *id == relay.id))
+    };
+    overview.relays.iter().filter(is_named)
+}
+
 impl Deployment {
     /// Says why its relay or group cannot do without the node now.
     pub async fn check_spare(&self, node: Node) -> anyhow::Result<()> {
@@ -50,6 +57,20 @@ impl Deployment {
             Ok(())
         };
         network.around(name).judge(check).await
+    }
+
+    pub(super) fn has_data_on(
+        &self,
+        host: &str,
+        node: Node,
+        shell: &Shell,
+    ) -> anyhow::Result<bool> {
+        let disk = Folder(PathBuf::new()).data(node);
+        let [new, old] = STORE_FILES.map(|it| disk.join(it).display().to_string());
+        if self.is_rehearsal() {
+            return Ok([new, old].iter().any(|it| self.host_folder(host).0.join(it).exists()));
+        }
+        Ok(shell.read(host, self.root(), [&new, &old])?.iter().any(|it| !it.trim().is_empty()))
     }
 
     /// The nodes that a host still has, though the plan has moved or removed them.
@@ -96,22 +117,10 @@ impl Operation<'_> {
             for &node in [Node::Chain(None)].iter().chain(&others) {
                 self.control("Starting", "start", node)?;
             }
-            return self.wait_until_sound(&others).await.map(drop);
+            let problems = |overview: &Overview| self.problems_of(overview, &others);
+            return self.deployment.network().wait_until(self.patience, problems).await.map(drop);
         }
-        self.bring_up(nodes).await
-    }
-
-    /// Starts those that do not run, and waits until all are well.
-    pub(super) async fn bring_up(&self, nodes: &[Node]) -> anyhow::Result<()> {
-        let overview = self.deployment.network().overview().await;
-        let runs =
-            |node: &Node| overview.report(&node.to_string()).is_some_and(|it| it.status.is_some());
-        let (running, missing): (Vec<_>, Vec<_>) = nodes.iter().copied().partition(runs);
-        self.launch(&missing).await?;
-        for node in running.into_iter().filter(|node| !node.is_chain()) {
-            self.equip(node).await?;
-        }
-        self.wait_until_sound(nodes).await.map(drop)
+        Reconciler::to_start(self, nodes).run().await
     }
 
     /// Unless it is forced, it stops only what its relay or group can spare.
@@ -132,9 +141,7 @@ impl Operation<'_> {
                     !is_needed,
                     "payments would stop without {node}; add --force to stop it all the same"
                 );
-                (self.deployment.check_spare(node).await).with_context(|| {
-                    format!("{node} cannot be spared; add --force to stop it all the same")
-                })?;
+                self.check_may_stop(node).await?;
             }
         }
         if nodes == self.deployment.nodes() {
@@ -150,13 +157,30 @@ impl Operation<'_> {
         }
         // The chain and the towers watch to the last.
         let reached = nodes.iter().rev().filter(|&&it| hosts.contains(self.deployment.host(it)));
-        failures.extend(reached.filter_map(|&it| self.control("Stopping", "stop", it).err()));
+        let mut families = BTreeSet::new();
+        for &node in reached {
+            // A mate may have failed since. The first check has covered a group's second tower.
+            if families.insert(self.deployment.shape().family_of(node))
+                && !is_forced
+                && nodes.len() > 1
+            {
+                self.check_may_stop(node).await?;
+            }
+            failures.extend(self.control("Stopping", "stop", node).err());
+        }
         let causes = Vec::from_iter(failures.iter().map(|error| format!("{error:#}"))).join("; ");
         anyhow::ensure!(
             causes.is_empty(),
             "{causes}. Nodes there may still run. Those on other hosts are stopped"
         );
         Ok(())
+    }
+
+    async fn check_may_stop(&self, node: Node) -> anyhow::Result<()> {
+        let checked = self.deployment.check_spare(node).await;
+        checked.with_context(|| {
+            format!("{node} cannot be spared; add --force to stop it all the same")
+        })
     }
 
     /// One at a time, each only while all others of its relay or group are sound.
@@ -217,14 +241,7 @@ impl Operation<'_> {
 
     /// A host that does not answer shows none.
     fn has_data(&self, node: Node) -> bool {
-        let (deployment, disk) = (self.deployment, Folder(PathBuf::new()).data(node));
-        let (host, [new, old]) =
-            (deployment.host(node), STORE_FILES.map(|it| disk.join(it).display().to_string()));
-        if deployment.state.hosting.is_rehearsal {
-            return [new, old].iter().any(|it| deployment.host_folder(host).0.join(it).exists());
-        }
-        let texts = self.shell.read(host, deployment.root(), [&new, &old]);
-        texts.is_ok_and(|texts| texts.iter().any(|it| !it.trim().is_empty()))
+        self.deployment.has_data_on(self.deployment.host(node), node, &self.shell).unwrap_or(false)
     }
 
     fn hosts_of(&self, nodes: &[Node]) -> BTreeSet<&str> {
@@ -235,31 +252,8 @@ impl Operation<'_> {
         ChainClient::new(self.deployment.directory().chain)
     }
 
-    pub(super) async fn launch(&self, nodes: &[Node]) -> anyhow::Result<()> {
-        let (chain, others): (Vec<Node>, Vec<_>) = nodes.iter().partition(|node| node.is_chain());
-        if !chain.is_empty() {
-            chain.iter().try_for_each(|&node| self.control("Starting", "start", node))?;
-            let no_leader = |overview: &Overview| match overview.chain.leads() {
-                true => Vec::new(),
-                false => overview
-                    .chain_replicas
-                    .iter()
-                    .flat_map(Report::problems)
-                    .chain(["the chain has no leader".into()])
-                    .collect(),
-            };
-            self.wait_for(&chain, no_leader).await?;
-        }
-        self.share_old_receipts(&others)?;
-        for node in others {
-            self.control("Starting", "start", node)?;
-            self.equip(node).await?;
-        }
-        Ok(())
-    }
-
     /// Gives a node its first coins, once in the chain's life.
-    async fn equip(&self, node: Node) -> anyhow::Result<()> {
+    pub(super) async fn equip(&self, node: Node) -> anyhow::Result<()> {
         let coins = self.deployment.state.plan.first_coins(node);
         let id = digest("first coins", &[&coins[0].0.0]);
         match self.chain().faucet_signed(&self.deployment.shape().faucet_key(), id, coins).await {
@@ -268,59 +262,32 @@ impl Operation<'_> {
         }
     }
 
-    pub(super) async fn wait_until_sound(&self, nodes: &[Node]) -> anyhow::Result<Overview> {
+    /// Empty if all of `nodes` are well.
+    pub(super) fn problems_of(&self, overview: &Overview, nodes: &[Node]) -> Vec<String> {
         let names: BTreeSet<_> = nodes.iter().map(Node::to_string).collect();
-        let is_named = |it: &&RelayView| it.replicas.iter().any(|it| names.contains(&it.node));
-        let problems = |overview: &Overview| {
-            // Only its leader can tell whether a relay's disks are old.
-            let leaderless =
-                overview.relays.iter().filter(is_named).filter(|it| it.leader.is_none());
-            let named = overview.reports().filter(|it| names.contains(&it.node));
-            let links = names.iter().flat_map(|it| overview.links_awaited_by(it));
-            let problems = named.flat_map(Report::problems).chain(links);
-            let leaderless = leaderless.map(|it| format!("{} has no leader", it.id));
-            let mut problems = Vec::from_iter(problems.chain(leaderless));
-            // No wait mends that.
-            let lost = overview.diagnosis.findings().iter().filter(|it| it.fault == StoresLost);
-            let advice = lost.map(|it| format!("{}. {}", it.problems.join("; "), it.action));
-            if !problems.is_empty() {
-                problems.extend(advice);
-            }
-            problems
-        };
-        let overview = self.wait_for(nodes, problems).await?;
-        let halted = overview.relays.iter().filter(is_named).find_map(RelayView::old_disks);
-        halted.map_or(Ok(overview), |problem| Err(anyhow::Error::msg(problem)))
+        // Only its leader can tell whether a relay's disks are old.
+        let leaderless = relays_of(overview, nodes).filter(|it| it.leader.is_none());
+        let named = overview.reports().filter(|it| names.contains(&it.node));
+        let links = names.iter().flat_map(|it| overview.links_awaited_by(it));
+        let problems = named.flat_map(Report::problems).chain(links);
+        let leaderless = leaderless.map(|it| format!("{} has no leader", it.id));
+        let mut problems = Vec::from_iter(problems.chain(leaderless));
+        // No wait mends that.
+        let lost = overview.diagnosis.findings().iter().filter(|it| it.fault == StoresLost);
+        let advice = lost.map(|it| format!("{}. {}", it.problems.join("; "), it.action));
+        if !problems.is_empty() {
+            problems.extend(advice);
+        }
+        problems
     }
 
-    async fn wait_for(
+    pub(super) fn check_none_has_halted(
         &self,
+        overview: &Overview,
         nodes: &[Node],
-        problems: impl Fn(&Overview) -> Vec<String>,
-    ) -> anyhow::Result<Overview> {
-        let network = self.deployment.network();
-        tokio::select! {
-            waited = network.wait_until(self.patience, problems) => {
-                waited.with_context(|| format!("not well after {:?}", self.patience))
-            }
-            ended = self.first_to_end(nodes), if self.deployment.state.hosting.is_rehearsal => Err(ended),
-        }
-    }
-
-    /// Nothing restarts a rehearsal's node, so there is no use in waiting for one.
-    async fn first_to_end(&self, nodes: &[Node]) -> anyhow::Error {
-        loop {
-            for &node in nodes {
-                let folder = self.deployment.host_folder(self.deployment.host(node));
-                if let Some(cause) = rehearsal::cause_of_end(&folder, node) {
-                    return anyhow::anyhow!(
-                        "{node} has ended; the last line of {}: {cause}",
-                        folder.log(node).display()
-                    );
-                }
-            }
-            tokio::time::sleep(POLL_PAUSE).await;
-        }
+    ) -> anyhow::Result<()> {
+        let halted = relays_of(overview, nodes).find_map(RelayView::old_disks);
+        halted.map_or(Ok(()), |problem| Err(anyhow::Error::msg(problem)))
     }
 
     /// Until then a relay takes payments for another, but cannot deliver them.

@@ -6,7 +6,7 @@ use tallyfern_wire::directory::{Directory, MAX_GROUP_TOWERS, WITNESSED_GROUP_TOW
 use tallyfern_wire::groups::GroupStatus;
 use tallyfern_wire::{GroupId, TowerId};
 
-use super::{Deployment, State};
+use super::{Deployment, Shell, State};
 use crate::roster::Change;
 use crate::shape::{MAX_TOWERS, check_count};
 use crate::spread::Spread;
@@ -93,12 +93,12 @@ impl Deployment {
         self.insert(Node::Tower(tower), &host).map(|()| tower)
     }
 
-    /// A replica cannot move: a sleeping phone would not find it when it leads.
     pub async fn move_tower(
         &mut self,
         tower: TowerId,
         wanted: &String,
         key: &SignKey,
+        shell: &Shell,
     ) -> anyhow::Result<()> {
         ensure!(tower.0 < self.shape().towers, "there is no {tower}");
         let (node, group) = (Node::Tower(tower), self.shape().group_of(tower));
@@ -108,11 +108,13 @@ impl Deployment {
         let host = self.choose_for_tower(Some(wanted), &mates, group)?;
         ensure!(host != self.host(node), "{tower} is on {host} already");
         let exposed = self.exposed_groups();
-        // It starts empty, so its mates must have everything. One that has just moved does not.
-        self.check_spare(node).await.with_context(|| format!("{tower} cannot be spared"))?;
-        self.check_mates_have_moved(tower).await?;
-        let at = self.state.plan.addresses_mut(node);
-        (at.public, at.host) = (Hosts::listen_on(&host, at.public.port()), Some(host));
+        if !self.take_move_back(node, &host, shell) {
+            // It starts empty, so its mates must have everything. One that has just moved does not.
+            self.check_spare(node).await.with_context(|| format!("{tower} cannot be spared"))?;
+            self.check_mates_have_moved(tower).await?;
+            let at = self.state.plan.addresses_mut(node);
+            (at.public, at.host) = (Hosts::listen_on(&host, at.public.port()), Some(host));
+        }
         self.state.settle(node)?;
         self.check_no_more_are_exposed(&exposed)?;
         self.state.tower_changes += 1;

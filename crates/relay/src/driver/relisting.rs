@@ -105,21 +105,23 @@ impl Listing {
     }
 }
 
-/// Offers the feed what the last leader has committed. Tells whether the feed is at least as late.
+/// Offers the feed what the last leader has committed. Tells whether the feed has that, or one
+/// that was made from it.
 pub(super) async fn take_committed(
     feed: &DirectoryFeed,
     state: &StateView,
     is_outdated: &watch::Sender<bool>,
 ) -> Result<bool> {
-    let (feed, state) = (feed.clone(), state.clone());
+    let (is_refusing, feed, state) = (feed.refusal().is_some(), feed.clone(), state.clone());
     let lacks_it = spawn_blocking(move || {
         let Some(signed) = committed_directory(&state)? else { return anyhow::Ok(false) };
         feed.offer(signed.clone());
         let own = feed.latest().directory;
-        Ok(signed.verified(Some(&own.authority)).is_ok_and(|it| it.is_later_than(&own)))
+        let committed = signed.verified(Some(&own.authority));
+        Ok(committed.is_ok_and(|it| it.is_later_than(&own) || it.has_parted_from(&own)))
     });
     let lacks_it = lacks_it.await??;
-    is_outdated.send_replace(lacks_it);
+    is_outdated.send_replace(lacks_it || is_refusing);
     Ok(!lacks_it)
 }
 
@@ -164,6 +166,8 @@ impl Driver {
     }
 
     pub(super) fn look_for_later_directory(&mut self, number: u64, term: &mut Term) {
+        // Only a leader can commit a directory, so one that cannot take it hands over to a mate that can.
+        self.is_outdated.send_replace(self.feed.refusal().is_some());
         let (later, own) = (self.feed.latest(), self.settings.id);
         if term.listing.reload_at.is_some()
             || !later.directory.is_later_than(&self.settings.directory)

@@ -37,6 +37,7 @@ impl Clerk {
             block_slots: self.config.block_txs.into(),
             used_slots: 0,
             replica: None,
+            directory_serial: None,
         })
     }
 }

@@ -1,6 +1,7 @@
 //! The chain as its leader has it for one term, and what it does with each request.
 
 use std::convert::Infallible;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,11 +21,11 @@ use tallyfern_wire::crypto::{Signature, VerifyKey};
 use tallyfern_wire::{Amount, codec};
 use tokio::sync::{Mutex, Semaphore, mpsc, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 
 use super::checks::{Checks, Visit};
 use super::config::Config;
-use super::directory::DirectoryFile;
+use super::directory::{Listing, REREAD_EVERY};
 use super::log::Log;
 use super::pages::{Detail, PageCache, page};
 use super::records::{Records, View};
@@ -61,7 +62,7 @@ pub(super) struct Node {
     log: Log,
     pages: PageCache,
     faucet_key: Option<VerifyKey>,
-    directory: DirectoryFile,
+    directory: watch::Sender<Option<Arc<Listing>>>,
     /// The last field, so that its channel closes only once the disk is free.
     pub failures: mpsc::Sender<anyhow::Error>,
 }
@@ -76,6 +77,7 @@ impl Node {
     ) -> Result<Self> {
         let mut ledger = Ledger::open(Records::open(log.clone(), replica)?, config.params());
         let block_ms = Staging::resume(&mut ledger).unwrap_or(Some(config.block_ms));
+        let directory = Listing::committed(ledger.store()).map(Arc::new);
         let view = ledger.store().view().clone();
         view.check()?;
         Ok(Self {
@@ -87,7 +89,7 @@ impl Node {
             log,
             pages: PageCache::default(),
             faucet_key: config.faucet_key,
-            directory: DirectoryFile::new(config.directory.clone()),
+            directory: watch::Sender::new(directory),
             failures,
         })
     }
@@ -107,6 +109,7 @@ impl Node {
 
     pub async fn status(self: &Arc<Self>) -> Result<ChainStatus> {
         let block_ms = *self.block_ms.borrow();
+        let directory_serial = Some(self.directory.borrow().as_ref().map_or(0, |it| it.serial()));
         self.with_ledger(move |ledger| ChainStatus {
             height: ledger.tip().height,
             block_ms,
@@ -115,6 +118,7 @@ impl Node {
             block_slots: ledger.block_slots(),
             used_slots: ledger.used_slots(),
             replica: None,
+            directory_serial,
         })
         .await
     }
@@ -137,7 +141,7 @@ impl Node {
         let published = self.published.borrow().clone();
         Ok(match request {
             Request::Lead => self.lead(),
-            Request::Directory(known) => self.directory.answer(known).await,
+            Request::Directory(known) => Listing::answer(self.directory.borrow().as_deref(), known),
             Request::Tip => ok(published.tip),
             Request::TipAfter(anchor) => {
                 let tip = move |view: &View| History(view).holds(anchor).then_some(published.tip);
@@ -224,6 +228,20 @@ impl Node {
             Ok(())
         };
         Ok(encode(self.with_ledger(stage).await?))
+    }
+
+    pub async fn keep_directory(self: Arc<Self>, file: Option<PathBuf>) -> Result<Infallible> {
+        let Some(file) = file else { return std::future::pending().await };
+        loop {
+            let (file, current) = (file.clone(), self.directory.borrow().clone());
+            let news = spawn_blocking(move || Listing::news_in(&file, current.as_deref())).await?;
+            if let Some(news) = news.map(Arc::new) {
+                let committed = news.clone();
+                self.with_ledger(move |ledger| committed.commit(ledger.store_mut())).await?;
+                self.directory.send_replace(Some(news));
+            }
+            sleep(REREAD_EVERY).await;
+        }
     }
 
     pub async fn mine_on_time(self: Arc<Self>) -> Result<Infallible> {

@@ -157,7 +157,7 @@ impl Terms {
         let (config, observer) = (self.config.clone(), replica.observer());
         let lead = Lead { term, replica: config.replica().index as u8 };
         let (log, proposer) = Log::new(lead, config.replicas.is_some(), replica.liaison());
-        let own_log = log.clone();
+        let (own_log, directory) = (log.clone(), config.directory.clone());
         let (failed, failures) = mpsc::channel(1);
         self.unfinished.retain(|failures| !failures.is_closed());
         self.unfinished.insert(0, failures);
@@ -168,6 +168,7 @@ impl Terms {
             self.post.send_replace(Post::Leader(node.clone()));
             tokio::select! {
                 Some(failure) = self.unfinished[0].recv() => Err(failure),
+                failure = node.clone().keep_directory(directory) => failure,
                 failure = node.mine_on_time() => failure,
             }
         };

@@ -83,6 +83,7 @@ impl Directory {
             ),
             (times(self) == times(earlier), "has another block time, window or margin"),
             (keeps_currency, "has another currency"),
+            (!self.has_parted_from(earlier), "lacks a change that this node has taken"),
         ];
         let failed = checks.into_iter().find(|(holds, _)| !holds);
         failed.map_or(Ok(()), |(_, fault)| Err(format!("it {fault}")))

@@ -135,6 +135,7 @@ pub fn answer(dice: &mut Dice) -> Option<()> {
 
 fn roles() -> [Role; 3] {
     let chain = ChainStatus {
+        directory_serial: None,
         height: 7,
         block_ms: Some(200),
         mempool_txs: 1,

@@ -254,7 +254,7 @@ fn change(deployment: &mut Deployment, options: &Options) -> anyhow::Result<Stri
         }
         Command::MoveReplica { replica, host, key } => {
             let key = deployment.signing_key(&key.path)?;
-            let node = block_on(deployment.move_replica(replica, host, &key))?;
+            let node = block_on(deployment.move_replica(replica, host, &key, &shell(options)?))?;
             format!("{node} is now on {}.", deployment.host(node))
         }
         Command::AddRelay { on, key } => {
@@ -292,7 +292,7 @@ fn change(deployment: &mut Deployment, options: &Options) -> anyhow::Result<Stri
         }
         Command::MoveTower { tower, host, key } => {
             let key = deployment.signing_key(&key.path)?;
-            block_on(deployment.move_tower(TowerId(*tower), host, &key))?;
+            block_on(deployment.move_tower(TowerId(*tower), host, &key, &shell(options)?))?;
             format!("{} is now on {host}.", TowerId(*tower))
         }
         Command::Drain { relay, key } => {

@@ -1,6 +1,5 @@
 //! Bugs of docs/known-issues.md. Each test asserts the right result, and is expected to fail.
 
-mod deploy;
 mod firms;
 mod reports;
 mod sales;

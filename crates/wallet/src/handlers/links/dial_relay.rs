@@ -39,7 +39,11 @@ impl DialRelayHandler<'_> {
             let stake = self.stake();
             self.link.set_stake(stake);
         }
-        if let Some(link) = self.link.leave_line_for(|| !self.outgoing.lookups().is_empty()) {
+        let relay = self.directory.relay(self.conversation().dialled_relay());
+        let left = relay.and_then(|it| self.link.leave_dial_for(&it.addresses));
+        if let Some(link) =
+            left.or_else(|| self.link.leave_line_for(|| !self.outgoing.lookups().is_empty()))
+        {
             self.effects.output(Output::Close { link });
         }
         if self.link.may_be_gone() {
@@ -79,7 +83,11 @@ impl DialRelayHandler<'_> {
 
     fn dial(&mut self) {
         let (link, since_ms) = (self.effects.new_link(), self.context.now_ms());
-        self.link.on_dial(link, since_ms);
+        let directory = self.directory.clone();
+        let relay = directory
+            .relay(self.conversation().dialled_relay())
+            .expect("relays keep their numbers");
+        self.link.on_dial(link, &relay.addresses, since_ms);
         let next = self.channels.next.as_ref().map(|next| &next.home);
         let home =
             self.channels.home.as_ref().or(next).filter(|_| !self.conversation().is_visiting());
@@ -99,10 +107,6 @@ impl DialRelayHandler<'_> {
         self.offer_payment().offer_early(&mut hello);
         let seed = self.settings.seed;
         let own_key = self.link.key(&seed);
-        let relay = self
-            .directory
-            .relay(self.conversation().dialled_relay())
-            .expect("relays keep their numbers");
         self.effects.dial_relay(link, relay, own_key, &hello);
     }
 

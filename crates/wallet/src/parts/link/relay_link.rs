@@ -1,7 +1,7 @@
 //! The one link to the relay: waiting, dialling or up, and how its attempts have gone.
 //!
-//! A dial is never given up here. The next one would have a later hello, which displaces a session
-//! that was about to begin. The transport repeats the same hello, and ends the dial in the end.
+//! A dial is given up only if a replica has moved. The next one has a later hello, which displaces a
+//! session that was about to begin. The transport repeats the same hello, and ends the dial in the end.
 //!
 //! A busy relay says how long to wait. That counts as no failure, and the phone sends nothing meanwhile.
 
@@ -33,6 +33,8 @@ const DIAL_ROUND_TRIPS: u64 = 4;
 pub(crate) struct RelayLink {
     state: State,
     key: Option<Arc<DhKey>>,
+    /// Those of the last dial.
+    addresses: Vec<String>,
     /// Since the last welcome.
     failures: u32,
     /// Each silence doubles the patience, so that an overloaded relay is not dialled to death.
@@ -90,6 +92,16 @@ impl RelayLink {
     pub fn leave_line_for(&mut self, has_outbox: impl FnOnce() -> bool) -> Option<LinkId> {
         let State::InLine { link, .. } = self.state else { return None };
         (!self.has_shown_outbox && has_outbox()).then(|| self.state = State::default())?;
+        Some(link)
+    }
+
+    /// Gives the dial to hang up, if the relay has an address now that it does not try.
+    pub fn leave_dial_for(&mut self, addresses: &[String]) -> Option<LinkId> {
+        let State::Dialling { link, .. } = self.state else { return None };
+        addresses
+            .iter()
+            .any(|it| !self.addresses.contains(it))
+            .then(|| self.state = State::default())?;
         Some(link)
     }
 
@@ -207,8 +219,9 @@ impl RelayLink {
         Some(link)
     }
 
-    pub fn on_dial(&mut self, link: LinkId, now_ms: u64) {
+    pub fn on_dial(&mut self, link: LinkId, addresses: &[String], now_ms: u64) {
         assert!(self.id().is_none(), "a relay has one session for each phone");
+        self.addresses = addresses.into();
         self.began_ms.get_or_insert(now_ms);
         self.effort.on_dial(now_ms);
         self.state = State::Dialling { link, since_ms: now_ms, counted_ms: now_ms };

@@ -4,7 +4,7 @@ use tallyfern_chain::Cursor;
 use tallyfern_wire::{RelayId, TowerId};
 
 use super::parts_at;
-use crate::io::{ChainAnswer, LinkId};
+use crate::io::{ChainAnswer, LinkId, Output};
 use crate::parts::diary::reader::Reader;
 use crate::parts::recovery::backup_fetch::{BackupFetch, Call};
 use crate::parts::relays::directory_lookup::{DirectoryLookup, Source};
@@ -109,4 +109,19 @@ fn a_phone_dials_its_relay_once_and_forgets_the_link_with_its_coverage() {
     }
     parts.end_coverage();
     assert!(parts.link.relay_link().is_none());
+}
+
+#[test]
+fn a_phone_that_still_dials_dials_again_once_a_replica_has_moved() {
+    let mut parts = parts_at(RELAY);
+    parts.begin_coverage(false);
+    parts.dial_relay().keep_link();
+    parts.effects.take_turn();
+    let moved = vec!["moved.example:7000".to_owned()];
+    std::sync::Arc::make_mut(&mut parts.directory).relays[0].addresses.clone_from(&moved);
+    parts.dial_relay().keep_link();
+    let outputs = parts.effects.take_turn().outputs;
+    assert!(
+        matches!(&outputs[..], [Output::Close { .. }, Output::Dial { addresses, .. }] if *addresses == moved)
+    );
 }
