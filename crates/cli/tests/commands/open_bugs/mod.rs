@@ -3,7 +3,6 @@
 mod firms;
 mod reports;
 mod sales;
-mod spellings;
 
 use serde_json::Value;
 
