@@ -31,9 +31,11 @@ enum Change {
     Restart,
 }
 
-/// When things happen, by the lines that the command has printed, without those of its checks.
+/// When things happen, by the steps that the command has printed.
 #[derive(Debug)]
 struct Trouble {
+    /// Mostly not, or their number would leave few faults for the later steps.
+    counts_installs: bool,
     killed_at: Option<usize>,
     /// With 0, before the command.
     host_fails_at: Option<usize>,
@@ -43,9 +45,10 @@ struct Trouble {
 
 impl Trouble {
     fn draw(fleet: &Fleet, random: &mut StdRng) -> Self {
-        let mut line = |odds| random.random_bool(odds).then(|| random.random_range(1..10));
+        let mut line = |odds| random.random_bool(odds).then(|| random.random_range(1..6));
         let (killed_at, meanwhile) = (line(0.7), line(0.5));
         Self {
+            counts_installs: random.random_bool(0.3),
             killed_at,
             host_fails_at: meanwhile.or(random.random_bool(0.6).then_some(0)),
             host: fleet.hosts.choose(random).unwrap().clone(),
@@ -103,17 +106,17 @@ fn run(fleet: &Fleet, words: &str, trouble: &Trouble) -> (String, bool) {
     let mut child = command.spawn().unwrap();
     drop(command);
     let (mut said, mut has_failed) = (String::new(), false);
-    let is_step = |it: &String| {
-        ["Taking", "Installing", "Starting", "Stopping", "Restarting", "error"]
-            .iter()
-            .any(|word| it.starts_with(word))
-    };
-    for (number, line) in
-        (1..).zip(BufReader::new(reader).lines().map(Result::unwrap).filter(is_step))
-    {
+    let mut steps = 0;
+    for line in BufReader::new(reader).lines().map(Result::unwrap) {
         said += &format!("  {line}\n");
-        has_failed |= trouble.fail_host(fleet, number);
-        if trouble.killed_at == Some(number) {
+        let is_step = match line.split(' ').next() {
+            Some("Taking" | "Starting" | "Stopping" | "Restarting") => true,
+            Some("Installing") => trouble.counts_installs || !words.starts_with("apply"),
+            _ => false,
+        };
+        steps += usize::from(is_step);
+        has_failed |= is_step && trouble.fail_host(fleet, steps);
+        if is_step && trouble.killed_at == Some(steps) {
             child.kill().unwrap();
         }
     }
