@@ -185,24 +185,24 @@ impl<'a> Reconciler<'a> {
         for first in self.families().filter(|_| self.is_installed) {
             let (replicas, family) = (self.replicas(first, overview), self.family_of(first));
             let is_of_family = |it: &Stray| it.planned.is_some_and(|it| family.contains(&it));
-            let waits = !self.has_dead_mate(first) || !replicas.has_leader();
-            for node in replicas.outdated().into_iter().filter(|it| self.nodes.contains(it)) {
-                let old = self.strays.iter().find(|it| it.is_running && is_of_family(it));
-                let outwaits_old_leader =
-                    node.is_chain() && replicas.may_be_partner_of_unseen_leader(node);
-                let reasons = match old {
-                    Some(Stray { name, host, .. }) => vec![format!("{name} still runs on {host}")],
-                    _ if self.restarted.contains(&node) => vec!["a restart has not helped".into()],
-                    _ if outwaits_old_leader && self.stepped_at.elapsed() < SETTLING => {
-                        vec!["the chain's leader does not answer".into()]
-                    }
-                    _ => replicas.why_needed(node, self.is_down(node), true),
-                };
-                let waits = waits && (old.is_none() || !self.has_dead_mate(first));
-                if is_spared(&node.to_string(), reasons, waits.then_some(&mut *obstacles)) {
-                    return Some(Step::Restart { node, outwaits_old_leader });
+            let Some(node) = replicas.outdated().into_iter().find(|it| self.nodes.contains(it))
+            else {
+                continue;
+            };
+            let old = self.strays.iter().find(|it| it.is_running && is_of_family(it));
+            let outwaits_old_leader =
+                node.is_chain() && replicas.may_be_partner_of_unseen_leader(node);
+            let reasons = match old {
+                Some(Stray { name, host, .. }) => vec![format!("{name} still runs on {host}")],
+                _ if self.restarted.contains(&node) => vec!["a restart has not helped".into()],
+                _ if outwaits_old_leader && self.stepped_at.elapsed() < SETTLING => {
+                    vec!["the chain's leader does not answer".into()]
                 }
-                break;
+                _ => replicas.why_needed(node, self.is_down(node), true),
+            };
+            let waits = !self.has_dead_mate(first) || old.is_none() && !replicas.has_leader();
+            if is_spared(&node.to_string(), reasons, waits.then_some(&mut *obstacles)) {
+                return Some(Step::Restart { node, outwaits_old_leader });
             }
         }
         None
