@@ -45,10 +45,10 @@ struct Trouble {
 
 impl Trouble {
     fn draw(fleet: &Fleet, random: &mut StdRng) -> Self {
-        let mut line = |odds| random.random_bool(odds).then(|| random.random_range(1..6));
+        let mut line = |odds| random.random_bool(odds).then(|| random.random_range(1..5));
         let (killed_at, meanwhile) = (line(0.7), line(0.5));
         Self {
-            counts_installs: random.random_bool(0.3),
+            counts_installs: random.random_bool(0.2),
             killed_at,
             host_fails_at: meanwhile.or(random.random_bool(0.6).then_some(0)),
             host: fleet.hosts.choose(random).unwrap().clone(),
