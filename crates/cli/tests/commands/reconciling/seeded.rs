@@ -188,7 +188,8 @@ async fn play(seed: u64) {
 
 #[tokio::test]
 async fn the_network_serves_and_apply_reaches_the_plan_whatever_is_killed() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..1".into());
+    // This one draws moves of replicas and of a tower, and a fourth replica.
+    let seeds = std::env::var("SEEDS").unwrap_or("7..8".into());
     let (first, end) = seeds.split_once("..").expect("a range such as 0..20");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         play(seed).await;

@@ -33,6 +33,8 @@ enum Stage {
 #[derive(Default)]
 pub(crate) struct Session {
     frames: Frames,
+    /// They leave before all else that the turn has said.
+    first_frames: Frames,
     stage: Stage,
     owes_ready: bool,
     /// The relay may have news later that this session cannot have acknowledged.
@@ -115,8 +117,8 @@ impl Session {
 
     pub fn say(&mut self, message: &ToRelay) {
         self.frames.push(message);
-        // On a narrow link, offers and pages behind it would keep it from the towers for seconds.
-        if matches!(message, ToRelay::Upload(_)) {
+        // On a narrow link, the offers, pages and dockets behind it would hold it up for seconds.
+        if matches!(message, ToRelay::Upload(_) | ToRelay::Reveal(_)) {
             self.frames.end_frame();
         }
     }
@@ -124,6 +126,11 @@ impl Session {
     /// For a message that a relay of an earlier release must skip.
     pub fn say_wrapped(&mut self, message: &ToRelay) {
         self.frames.push_wrapped(message);
+    }
+
+    /// Likewise, for one that must reach the relay if the turn's reveal does.
+    pub fn say_wrapped_first(&mut self, message: &ToRelay) {
+        self.first_frames.push_wrapped(message);
     }
 
     /// The relay proposes what a frame has brought, so a batch and the guess behind it share one. What
@@ -144,7 +151,7 @@ impl Session {
         if std::mem::take(&mut self.owes_ready) {
             self.frames.push(&ToRelay::Ready);
         }
-        self.frames.take().collect()
+        self.first_frames.take().chain(self.frames.take()).collect()
     }
 
     pub fn check(&self) -> Result<(), Broken> {
