@@ -77,7 +77,7 @@ pub struct Subject {
     names: Names,
     /// The key of the order that the payment is for.
     #[serde(skip_serializing_if = "Option::is_none")]
-    order: Option<Key>,
+    pub order: Option<Key>,
     /// Only the `received` event that completes an order says that it is paid.
     #[serde(skip_serializing_if = "Option::is_none")]
     order_state: Option<OrderState>,

@@ -108,9 +108,9 @@ async fn get_time_to_collect(
 }
 
 async fn order(desk: &Desk, key: Key, wait: Wait) -> Result<Order, Refusal> {
-    let outline = desk.outline();
+    let (outline, name) = (desk.outline(), key.clone());
     let look = move |office: &Office, store: &_| orders::get(office, store, &outline, &key);
-    desk.read_until(wait.into(), look, |it| !it.is_awaited()).await
+    desk.read_about(Some(&name), wait.into(), look, |it| !it.is_awaited()).await
 }
 
 /// Ask to be paid for one sale

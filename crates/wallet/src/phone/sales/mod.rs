@@ -120,15 +120,15 @@ impl Store {
         let expiry_from = |date: Date| {
             wording.life_s.map(|life_s| date.later_by(life_s.saturating_mul(1000)).moment())
         };
-        let bill = Bill::new(&key, name.clone(), amount, expiry_from(created));
+        let bill = Bill::new(&key, name.clone(), amount, expiry_from(self.likely_date()?));
         let asked =
             KeptBill { bill: bill.worded(&key, wording), created, memo: Some(memo.clone()) };
         let is_new = self.keep_bill(&asked)?;
         let lost = || self.error(Problem::Damaged("an order cannot be found".into()));
         let (number, known) = self.bill(&name)?.ok_or_else(lost)?;
         let is_same = match (&known.memo, known.bill.has_wording(&key, wording)) {
-            (Some(it), _) => *it == memo && known.bill.expires() == expiry_from(known.created),
-            (None, Some(is_same)) => is_same,
+            (its_memo, Some(is_same)) => is_same && its_memo.iter().all(|it| *it == memo),
+            (Some(it), None) => *it == memo && known.bill.expires() == expiry_from(known.created),
             (None, None) => self.may_have_asked(&known.bill, &asked)?,
         };
         if !is_same || known.bill.amount() != amount {
@@ -172,6 +172,7 @@ impl Store {
         {
             lines.extend(self.refunds_of(&got.sale_hash())?.into_iter().flatten());
         }
+        self.show(&mut lines).map_err(|it| self.error(it))?;
         let accepted = wallet.accepted().into_iter().find(|it| it.is_for(&kept.bill));
         let mut report = OrderReport::new(kept.bill, lines, accepted, wallet.likely_date());
         // The lost phone may have had an order with this name, unless the user has ruled that out.
@@ -219,7 +220,7 @@ impl Store {
         for sent in outgoing(&lines) {
             lines.extend(self.about(&Topic::Refund(sent.face.hash.reference()))?);
         }
-        self.show_withheld(&mut lines).map_err(|it| self.error(it))?;
+        self.show(&mut lines).map_err(|it| self.error(it))?;
         let note = outgoing(&lines).into_iter().find(|it| it.is_note() && it.is_undecided());
         let mut report = OrderReport::new(bill.clone(), lines, None, self.likely_date()?);
         if let Some(note) = note.filter(|_| report.state == OrderState::Sent && report.paid == 0)
