@@ -35,6 +35,12 @@ pub struct Service {
     pub max_frame_bytes: usize,
 }
 
+impl Service {
+    pub fn greeting(&self) -> Vec<u8> {
+        [&self.magic[..], &[VERSION]].concat()
+    }
+}
+
 pub const CHAIN: Service = Service { name: "chain", magic: *b"TFCHAIN", max_frame_bytes: 8 << 20 };
 /// A mass breach is one request, so that no block can split it.
 pub const CONTROL: Service =
@@ -124,20 +130,28 @@ pub struct Link {
 
 impl Link {
     /// Both ends greet in the same way.
-    pub async fn greet(stream: TcpStream, service: &Service) -> Result<Self> {
-        let mut link = Self::begin(stream, service).await?;
-        link.stream.flush().await?;
+    pub async fn greet(mut stream: TcpStream, service: &Service) -> Result<Self> {
+        stream.write_all(&service.greeting()).await?;
+        Self::await_greeting(stream, service).await
+    }
+
+    /// For an end that has sent its own.
+    pub async fn await_greeting(stream: TcpStream, service: &Service) -> Result<Self> {
+        let mut link = Self::new(stream, service)?;
         link.hear_greeting().await?;
         Ok(link)
     }
 
     /// The greeting leaves with the first frame, and the peer's is read before the first answer.
     pub async fn begin(stream: TcpStream, service: &Service) -> Result<Self> {
+        let mut link = Self::new(stream, service)?;
+        link.stream.write_all(&service.greeting()).await?;
+        Ok(link)
+    }
+
+    fn new(stream: TcpStream, service: &Service) -> Result<Self> {
         stream.set_nodelay(true)?;
-        let mut stream = BufStream::new(stream);
-        stream.write_all(&service.magic).await?;
-        stream.write_u8(VERSION).await?;
-        Ok(Self { stream, service: *service, is_greeted: false })
+        Ok(Self { stream: BufStream::new(stream), service: *service, is_greeted: false })
     }
 
     pub(crate) fn end_if_unacknowledged(&self, limit: Option<Duration>) -> Result<()> {

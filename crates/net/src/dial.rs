@@ -258,7 +258,13 @@ pub async fn ask_all<T>(
                 drop(timeout(wait, has_failure.subscribe().wait_for(|&it| it)).await);
             }
             (Turn::Again { failures }, _) => {
-                sleep(persistence.pause(failures, began.elapsed())).await;
+                // The pauses grow, and the dial could end before it had asked for a detour.
+                let due = detour_after.filter(|_| !has_wanted_detour[index].load(Relaxed));
+                let most = due.and_then(|it| it.checked_sub(began.elapsed()));
+                sleep(
+                    persistence.pause(failures, began.elapsed()).min(most.unwrap_or(Duration::MAX)),
+                )
+                .await;
             }
         }
         // A connection may take seconds, so this is decided as it stands.

@@ -34,6 +34,8 @@ pub enum Opening {
     Detour = 12,
     /// Between the ferries of one group.
     Tunnel = 13,
+    /// A mate tries this server's public port. Its record is empty.
+    Knock = 14,
 }
 
 impl Opening {
@@ -44,7 +46,7 @@ impl Opening {
     /// Which of its openings a dialler seems to be sending.
     pub fn of_dialler(received: &[u8]) -> Self {
         let is_sent = |&it: &Self| received.get(PREAMBLE.len()) == Some(&(it as u8));
-        [Self::Pipe, Self::Tunnel].into_iter().find(is_sent).unwrap_or(Self::Message1)
+        [Self::Pipe, Self::Tunnel, Self::Knock].into_iter().find(is_sent).unwrap_or(Self::Message1)
     }
 
     /// Takes this opening's Noise message, once all of it has arrived.

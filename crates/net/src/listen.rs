@@ -259,6 +259,10 @@ impl Listener {
                     .take_tunnel(socket.into_std()?, errand.into());
                 return None;
             }
+            Ok((Opening::Knock, _)) => {
+                self.switchboard.ferry()?.answer_knock(socket.into_std()?);
+                return None;
+            }
             Ok((_, message)) if self.switchboard.is_accepting() => {
                 let (listener, source) = (self.clone(), socket.source());
                 self.compute(move || listener.admit(&message, source)).await

@@ -21,6 +21,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::framing::{Opening, put_datagram};
+use crate::knock::{answer_knock, take_knock};
 use crate::names::{self, Route};
 use crate::pace::Pace;
 
@@ -178,6 +179,16 @@ impl Ferry {
         }
     }
 
+    /// One whose opening has been read.
+    pub(crate) fn answer_knock(&self, knock: net::TcpStream) {
+        if let Ok(place) = self.0.unknown_callers.clone().try_acquire_owned() {
+            self.0.runtime.spawn(async move {
+                let _place = place;
+                answer_knock(TcpStream::from_std(knock)?).await
+            });
+        }
+    }
+
     pub(crate) fn take_tunnel(&self, tunnel: net::TcpStream, errand: Vec<u8>) {
         if let Ok(place) = self.0.unknown_tunnels.clone().try_acquire_owned() {
             self.0.runtime.spawn(self.clone().run_errand(tunnel, errand, place));
@@ -191,6 +202,9 @@ impl Ferry {
         unknown: OwnedSemaphorePermit,
     ) -> io::Result<()> {
         let (mut caller, wanted) = (TcpStream::from_std(caller)?, Opening::Detour.start());
+        if timeout(SETUP_TIMEOUT, take_knock(&mut caller)).await?? {
+            return answer_knock(caller).await;
+        }
         let mut asked = vec![0; wanted.len()];
         timeout(SETUP_TIMEOUT, caller.read_exact(&mut asked)).await??;
         let is_taken = asked == wanted && (has_time || self.take_ration());

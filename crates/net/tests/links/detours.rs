@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use tallyfern_net::datagram::{Notice, Outlook};
-use tallyfern_net::{CloseCause, Event, Ferry, Group, Leader, Limits, Way};
+use tallyfern_net::{CloseCause, Event, Ferry, Group, Leader, Limits, Way, knock};
 use tallyfern_wire::crypto::Secret;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
@@ -124,6 +124,32 @@ async fn a_follower_carries_a_phone_that_cannot_reach_the_leader_until_the_leade
         assert_eq!(leader.ferry.carried_in(), 1);
         follower.ferry.set_leader(Some(Leader { index: 1, has_time: false }));
         phone.closed(connection).await;
+    }
+}
+
+#[tokio::test]
+async fn a_follower_that_has_refused_is_asked_for_a_detour_as_soon_as_that_is_due() {
+    // Its pauses alone would have it ask at 0.9, 1.3, 2.5 and 6.1 s, and then after the dial's end.
+    let limits = Limits::phones();
+    let [leader, follower] = group(limits, GROUP_KEY, "").await;
+    let wall = Middlebox::start(&leader.node.address, Tcp::Vanishes, |_, _| false).await;
+    echo(leader.node);
+    let (mut phone, dial) =
+        (Node::client(), dial_to(&[&wall.address, &follower.node.address], limits));
+    let outlook = Outlook { round_trip: Duration::from_secs(3), ..Outlook::default() };
+    let connection = phone.board.dial_by_datagram(dial, outlook);
+    assert_eq!(phone.frame(connection).await, b"welcome");
+}
+
+#[tokio::test]
+async fn a_knock_is_answered_in_either_role_and_a_server_that_only_hangs_gets_no_verdict() {
+    let members = group(Limits::phones(), GROUP_KEY, "").await;
+    for Member { node, .. } in &members {
+        assert_eq!(knock(&node.address, Duration::from_secs(60)).await, Some(true));
+    }
+    for (tcp, verdict) in [(Tcp::Vanishes, Some(false)), (Tcp::Hangs, None)] {
+        let path = Middlebox::start(&members[0].node.address, tcp, |_, _| true).await;
+        assert_eq!(knock(&path.address, Duration::from_secs(1)).await, verdict);
     }
 }
 

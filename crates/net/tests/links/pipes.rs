@@ -13,9 +13,9 @@ use tallyfern_wire::codec;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpSocket, TcpStream, UdpSocket};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::middlebox::free_address;
+use crate::middlebox::{Middlebox, Tcp, free_address};
 use crate::raw::{PREAMBLE, read_record, read_to_close, record};
 use crate::rig::*;
 
@@ -61,6 +61,22 @@ async fn raw_pipe(server: &mut Node, frames: &[u8]) -> (TcpStream, ConnectionId,
     pipe.write_all(&large).await.unwrap();
     server.frame(connection).await;
     (pipe, connection, large)
+}
+
+#[tokio::test]
+async fn a_pipe_that_follows_a_hello_by_datagram_has_a_whole_handshakes_time() {
+    let handshake_timeout = Duration::from_secs(4);
+    let mut server = Node::relay(&free_address(), Limits { handshake_timeout, ..PHONES }).await;
+    let lossy = Middlebox::start(&server.address, Tcp::Hangs, |_, is_phones| is_phones).await;
+    let phone = Node::client();
+    phone.board.dial_by_datagram(dial_to(&[&lossy.address], PHONES), Outlook::default());
+    let connection = server.answer(b"welcome").await;
+    sleep(handshake_timeout / 8).await;
+    let (mut pipe, began) = (TcpStream::connect(&server.address).await.unwrap(), Instant::now());
+    let hello = record(&lossy.seen().from_phone[0]);
+    pipe.write_all(&[&PREAMBLE[..], &[11], &hello].concat()).await.unwrap();
+    assert_eq!(server.closed(connection).await, CloseCause::HandshakeTimeout);
+    assert!(began.elapsed() >= handshake_timeout);
 }
 
 fn large_frame() -> Vec<u8> {

@@ -3,7 +3,9 @@
 use std::collections::{HashMap, VecDeque};
 use std::io;
 
+use tallyfern_admin::DirectoryFeed;
 use tallyfern_net::{Ferry, Group, LinkId, Switchboard};
+use tallyfern_replica::Liaison;
 
 use super::vitals::LOOK_EVERY;
 use crate::{Config, Node, Settings};
@@ -16,6 +18,17 @@ pub(super) fn start_ferry(config: &Config, Settings { seed, .. }: &Settings) -> 
         key: seed.derive("ferry key", &[]),
         others: replicas.filter(|(index, _)| *index != config.replica).collect(),
     })
+}
+
+/// At the addresses that callers find in the directory.
+pub(super) async fn keep_knocking(replica: Liaison, config: Config, feed: DirectoryFeed) {
+    let mates = || {
+        let directory = feed.latest().directory;
+        let addresses = directory.relay(config.id).into_iter().flat_map(|it| it.addresses.clone());
+        let replicas = addresses.take(config.raft_addresses.len()).enumerate();
+        replicas.filter(|(index, _)| *index != config.replica).collect()
+    };
+    replica.keep_knocking(mates).await;
 }
 
 /// One for each term.

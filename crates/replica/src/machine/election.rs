@@ -176,7 +176,7 @@ impl Machine {
         self.abort_transfer(peer);
         self.peers[peer].distance.on_link_failed();
         self.peers[peer].unlinked_tick = self.ticks;
-        self.peers[peer].fitness = None;
+        (self.peers[peer].fitness, self.peers[peer].knocks) = Default::default();
         self.hear_of_health(peer, None);
         self.watch.on_link_closed(peer);
         self.node.report_unreachable(raft_id(peer));

@@ -1,12 +1,13 @@
 //! Who should lead. Each replica tells the others how it fares, and the leader compares.
 //!
-//! Only what a replica measures of itself counts, so no stranger can move the lead. Every gain must be
+//! Only what the replicas measure themselves counts, so no stranger can move the lead. Every gain must be
 //! large, so a trouble that all three share moves nothing, and no move is undone by the next.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use super::doors::Door;
 use super::reach::Remoteness;
 
 /// A shorter wait is not worth a change of leader.
@@ -51,8 +52,8 @@ impl Vitals {
     }
 }
 
-/// Why a leader hands over, the most pressing first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// Why a leader hands over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cause {
     OldDirectory,
     Damage,
@@ -63,12 +64,13 @@ pub enum Cause {
     BusyMachine,
     /// Of replicas that are alike, the lowest index leads. Placement spreads leaders by that order.
     Order,
+    ShutDoor,
 }
 
 impl Cause {
     /// It cannot go with the lead, so no rest holds it up.
     pub(super) fn is_urgent(self) -> bool {
-        self <= Self::NoChain
+        matches!(self, Self::OldDirectory | Self::Damage | Self::NoChain | Self::ShutDoor)
     }
 }
 
@@ -83,6 +85,7 @@ impl fmt::Display for Cause {
             Self::SlowDisk => "its disk was slow",
             Self::BusyMachine => "its machine was short of CPU",
             Self::Order => "it was only standing in",
+            Self::ShutDoor => "callers could not reach its public port",
         })
     }
 }
@@ -103,6 +106,9 @@ pub(super) struct Fitness {
     pub vitals: Vitals,
     /// On a leader that is handing over.
     pub leaves_for: Option<Cause>,
+    /// Only the others can tell, so a leader fills it in.
+    #[serde(skip)]
+    pub door: Door,
 }
 
 /// What a commit waits for at the followers' disks, by those that are neither leader nor heir.
@@ -131,8 +137,8 @@ impl Fitness {
             .saturating_add(travel_ms)
     }
 
-    /// Why `heir` should lead in this one's place, if it should.
-    pub fn yields_to(&self, heir: &Self, is_earlier: bool, rest: Rest) -> Option<Cause> {
+    /// Why `heir` should lead in this one's place, if it should. A more pressing cause has a lower rank.
+    pub fn yields_to(&self, heir: &Self, is_earlier: bool, rest: Rest) -> Option<(usize, Cause)> {
         let (own, theirs) = (self.vitals, heir.vitals);
         let (own_ms, their_ms) = (self.wait_ms(heir, rest), heir.wait_ms(self, rest));
         let is_slower = own_ms >= SLOW_MS && own_ms / WAIT_RATIO > their_ms;
@@ -147,6 +153,7 @@ impl Fitness {
             (Cause::OldDirectory, own.is_outdated),
             (Cause::Damage, !self.is_sound),
             (Cause::NoChain, own.lacks_chain() && theirs.chain_ms < USABLE_CHAIN_MS),
+            (Cause::ShutDoor, self.door == Door::Shut && heir.door == Door::Open),
             (Cause::Distance, is_slower && self.remoteness.ms_beyond(heir.remoteness) > 0),
             (Cause::SlowChain, is_slower && own.chain_ms > self.disk_ms),
             (Cause::SlowDisk, is_slower),
@@ -158,6 +165,9 @@ impl Fitness {
         ];
         let can_serve =
             heir.is_sound && !theirs.is_outdated && (!theirs.lacks_chain() || !self.is_sound);
-        causes.into_iter().find(|&(_, holds)| holds && can_serve).map(|(cause, _)| cause)
+        // Where no replica reaches another's public port, that says nothing of the callers.
+        let shuts_out = heir.door == Door::Shut && self.door != Door::Shut;
+        let rank = causes.iter().position(|&(_, holds)| holds && can_serve)?;
+        Some((rank, causes[rank].0)).filter(|(_, cause)| cause.is_urgent() || !shuts_out)
     }
 }

@@ -44,6 +44,13 @@ impl Reach {
         (self.round_trips[0], self.answered_tick) = (now.saturating_sub(sent_tick), Some(now));
     }
 
+    /// Whether every recent ping has had its answer, and none has queued.
+    pub fn is_prompt(&self, least_round_trip: u64, now: u64) -> bool {
+        let longest = least_round_trip + NEAR_TICKS;
+        self.answered_tick.is_some_and(|at| now - at <= PING_EVERY_TICKS + NEAR_TICKS)
+            && self.round_trips.iter().all(|&it| it <= longest)
+    }
+
     fn recent_trips(&self, now: u64) -> impl Iterator<Item = u64> {
         let is_recent = self.answered_tick.is_some_and(|at| now - at <= 3 * PING_EVERY_TICKS);
         self.round_trips.into_iter().filter(move |_| is_recent)

@@ -59,7 +59,6 @@ impl Machine {
             raft.prs().get(raft_id(peer)).is_some_and(|it| it.state == ProgressState::Replicate)
         };
         let leads = raft.state == StateRole::Leader;
-        let leader = (raft.leader_id as usize).checked_sub(1);
         Standing {
             term: raft.term,
             first_term: self.first_term,
@@ -73,7 +72,7 @@ impl Machine {
                 && !self.is_owner_hung(),
             ended_term: self.ended_term,
             in_step: if leads { 1 + self.others().filter(is_in_step).count() } else { 0 },
-            leader,
+            leader: self.leader(),
             leader_has_time: self.leaders_fitness().is_some_and(|it| it.vitals.has_time),
             way_ms: in_ms(
                 self.peers.iter().map(|it| it.distance.least_round_trip()).fold(0, u64::max),

@@ -2,6 +2,7 @@
 
 use raft::{ProgressState, StateRole};
 
+use super::doors::Door;
 use super::election::{ELECTION_TICKS, MAX_WRITE_TICKS, TICK};
 use super::fitness::{Cause, Fitness, Rest, SLOW_MS, Vitals};
 use super::{Machine, raft_id};
@@ -172,7 +173,7 @@ impl Machine {
     }
 
     pub(super) fn leaders_fitness(&self) -> Option<Fitness> {
-        let leader = (self.node.raft.leader_id as usize).checked_sub(1)?;
+        let leader = self.leader()?;
         if leader == self.index { Some(self.fitness) } else { self.fitness_of(leader) }
     }
 
@@ -197,6 +198,7 @@ impl Machine {
             stretch: self.own_stretch(),
             vitals: succession.vitals,
             leaves_for: under_way.map(|it| it.cause),
+            door: Door::Unknown,
         };
         if self.ticks.is_multiple_of(LAG_TICKS) {
             self.succession.committed = [succession.committed[1], raft.raft_log.committed];
@@ -272,15 +274,16 @@ impl Machine {
         let raft = &self.node.raft;
         let lasting_ticks = || self.syncs.at_best(self.write_ticks());
         let disk_ms = in_ms(self.lone_stall_ticks().unwrap_or_else(lasting_ticks));
-        let own = Fitness { disk_ms, ..self.fitness };
+        let own = Fitness { disk_ms, door: self.own_door(), ..self.fitness };
         let may_leave = !own.is_resting || self.succession.rest.0 == raft.term;
         let weigh = |peer: usize| {
             let progress = raft.prs().get(raft_id(peer))?;
             let takes_part = progress.state == ProgressState::Replicate && !self.is_uncounted(peer);
             let heir = self.heirs_fitness(peer).filter(|_| takes_part)?;
+            let heir = Fitness { door: self.heirs_door(peer), ..heir };
             let disk_ms = |it| self.fitness_of(it).map_or(u32::MAX, |it| it.disk_ms);
             let rest = Rest::of(self.voting_others().filter(|&it| it != peer).map(disk_ms));
-            let cause = own.yields_to(&heir, peer < self.index, rest)?;
+            let (rank, cause) = own.yields_to(&heir, peer < self.index, rest)?;
             // In a congested network, who has last heard the chain is a matter of luck.
             let is_luck = matches!(cause, Cause::NoChain | Cause::SlowChain)
                 && heir.vitals.chain_ms >= SLOW_MS
@@ -294,9 +297,10 @@ impl Machine {
                 Cause::BusyMachine => u32::MAX - heir.vitals.millicores,
                 _ => heir.wait_ms(&own, rest),
             };
-            (may_leave || cause.is_urgent()).then_some((cause, drawback, peer))
+            let order = (rank, heir.door == Door::Shut, drawback);
+            (may_leave || cause.is_urgent()).then_some((order, (cause, peer)))
         };
-        self.others().filter_map(weigh).min().map(|(cause, _, peer)| (cause, peer))
+        self.others().filter_map(weigh).min_by_key(|&(order, _)| order).map(|(_, best)| best)
     }
 
     /// Proposals wait until `heir` leads. It has 5 s after the last commit to catch up, and 5 s to

@@ -6,6 +6,8 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -58,10 +60,22 @@ async fn first_answer(dials: &mut JoinSet<Option<String>>) -> Option<String> {
     }
 }
 
-/// A tower on this replica's own host says nothing of its link.
+/// A refusal is an answer too: the tower may be stopped, and its host is what is timed.
 async fn dial(address: String) -> Option<String> {
-    let stream = names::connect(&address).await.ok()?;
-    (stream.local_addr().ok()?.ip() != stream.peer_addr().ok()?.ip()).then_some(address)
+    let servers = names::resolve(&address).await.ok()?;
+    if servers.into_iter().any(|it| is_own_host(it).unwrap_or(false)) {
+        return None;
+    }
+    let failure = names::connect(&address).await.err();
+    failure.is_none_or(|it| it.kind() == io::ErrorKind::ConnectionRefused).then_some(address)
+}
+
+/// A tower there says nothing of this replica's link. This sends no packet.
+fn is_own_host(server: SocketAddr) -> io::Result<bool> {
+    let any = if server.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" };
+    let socket = UdpSocket::bind(any)?;
+    socket.connect(server)?;
+    Ok(socket.local_addr()?.ip() == server.ip())
 }
 
 fn one_tower_of_each_host(directory: &Directory) -> impl Iterator<Item = String> {

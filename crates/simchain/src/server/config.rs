@@ -74,6 +74,13 @@ fn default_max_mempool_mib() -> u32 {
     (Params::default().max_mempool_bytes >> 20) as u32
 }
 
+impl Replicas {
+    /// The index and the public address of each of the others.
+    pub(super) fn mates(&self) -> impl Iterator<Item = (usize, String)> {
+        self.addresses.iter().cloned().enumerate().filter(|(index, _)| *index != self.index)
+    }
+}
+
 impl Config {
     /// The defaults, with no control address.
     pub fn new(listen: impl Into<String>, data_dir: impl Into<PathBuf>) -> Self {

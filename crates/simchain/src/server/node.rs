@@ -48,7 +48,14 @@ pub(super) type Answer = Arc<Vec<u8>>;
 #[derive(Clone)]
 struct Published {
     tip: Cursor,
+    fee_rate: Amount,
     view: View,
+}
+
+impl Published {
+    fn of(ledger: &Ledger<Records>) -> Self {
+        Self { tip: ledger.tip(), fee_rate: ledger.fee_rate(), view: ledger.store().view().clone() }
+    }
 }
 
 /// An error from any of its calls ends the term.
@@ -76,10 +83,9 @@ impl Node {
     ) -> Result<Self> {
         let mut ledger = Ledger::open(Records::open(log.clone(), replica)?, config.params());
         let block_ms = Staging::resume(&mut ledger).unwrap_or(Some(config.block_ms));
-        let view = ledger.store().view().clone();
-        view.check()?;
+        ledger.store().view().check()?;
         Ok(Self {
-            published: watch::Sender::new(Published { tip: ledger.tip(), view }),
+            published: watch::Sender::new(Published::of(&ledger)),
             ledger: Mutex::new(ledger),
             checks: Arc::default(),
             costly: Arc::new(Semaphore::new(MAX_COSTLY_REQUESTS)),
@@ -165,7 +171,7 @@ impl Node {
                 self.read(published.view, move |view| ok(History(view).coins(&key))).await?
             }
             Request::Broadcast(packages) => encode(self.broadcast(published.view, packages).await?),
-            Request::FeeRate => ok(self.with_ledger(|ledger| ledger.fee_rate()).await?),
+            Request::FeeRate => ok(published.fee_rate),
             Request::Shown(outpoints) => {
                 ok(self.with_ledger(move |ledger| ledger.shown(&outpoints)).await?)
             }
@@ -346,7 +352,7 @@ impl Node {
         let mut news = self.published.subscribe();
         timeout(TIP_WAIT, news.wait_for(|published| published.tip != position.after)).await.ok();
         self.confirm_lead().await?;
-        let Published { tip, view } = news.borrow().clone();
+        let Published { tip, view, .. } = news.borrow().clone();
         let read = || self.read(view, move |view| encode(page(view, tip, (position, detail))));
         self.pages.slot((position, detail), tip).get_or_try_init(read).await.cloned()
     }
@@ -360,10 +366,9 @@ impl Node {
         spawn_blocking(move || {
             let mut ledger = node.ledger.blocking_lock();
             let outcome = work(&mut ledger);
-            let (tip, view) = (ledger.tip(), ledger.store().view());
-            view.check()?;
-            if tip != node.tip() {
-                node.published.send_replace(Published { tip, view: view.clone() });
+            ledger.store().view().check()?;
+            if ledger.tip() != node.tip() {
+                node.published.send_replace(Published::of(&ledger));
             }
             Ok(outcome)
         })

@@ -8,12 +8,14 @@ use std::time::Duration;
 
 use tallyfern_chain::Refusal;
 use tallyfern_chain::protocol::{CHAIN, CONTROL, Link, Request, Service, invalid};
+use tallyfern_net::{answer_knock, take_knock};
 use tallyfern_wire::codec;
 use tallyfern_wire::frame::only_message;
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::node::Node;
 use super::passing::{Carried, pass_on};
@@ -42,6 +44,8 @@ enum Answerer {
     Own(Arc<Node>),
     /// A connection to the leader.
     Other(TcpStream),
+    /// The caller is a mate, which tries this very port.
+    Door,
 }
 
 impl Port {
@@ -89,7 +93,7 @@ impl Port {
     /// A connection has one leader for life, and waits if there is none yet.
     async fn attend(
         self,
-        stream: TcpStream,
+        mut stream: TcpStream,
         peer: IpAddr,
         seat: &Seat,
         mut post: watch::Receiver<Post>,
@@ -98,7 +102,7 @@ impl Port {
             loop {
                 let now = post.borrow_and_update().clone();
                 tokio::select! {
-                    Some(answerer) = self.answerer(now, peer) => return io::Result::Ok(answerer),
+                    Some(answerer) = self.answerer(now, &mut stream, peer) => return io::Result::Ok(answerer),
                     changed = post.changed() => changed.map_err(io::Error::other)?,
                 }
             }
@@ -108,6 +112,7 @@ impl Port {
             match answerer {
                 Answerer::Own(node) => self.converse(stream, seat, node).await,
                 Answerer::Other(leader) => pass_on(stream, leader).await,
+                Answerer::Door => end_with_answer(stream).await,
             }
         };
         tokio::select! {
@@ -116,13 +121,14 @@ impl Port {
         }
     }
 
-    async fn answerer(self, post: Post, peer: IpAddr) -> Option<Answerer> {
+    async fn answerer(self, post: Post, stream: &mut TcpStream, peer: IpAddr) -> Option<Answerer> {
         match (post, self) {
             (Post::Leader(node), Self::Public) => Some(Answerer::Own(node)),
             // Control takes the first replica that greets, and repeats no call.
             (Post::Leader(node), Self::Control) => {
                 node.confirm_lead().await.ok().map(|()| Answerer::Own(node))
             }
+            (_, Self::Public) if take_knock(stream).await.ok()? => Some(Answerer::Door),
             (Post::Follower(ways), Self::Public) => Some(Answerer::Other(ways.connect(peer).await)),
             _ => None,
         }
@@ -130,11 +136,17 @@ impl Port {
 
     async fn converse(
         self,
-        stream: TcpStream,
+        mut stream: TcpStream,
         seat: &Seat,
         node: Arc<Node>,
     ) -> io::Result<Infallible> {
-        let mut link = timeout(GREETING_TIMEOUT, Link::greet(stream, self.service())).await??;
+        // A follower waits for this before it passes its caller's on.
+        stream.write_all(&self.service().greeting()).await?;
+        let until = Instant::now() + GREETING_TIMEOUT;
+        if timeout_at(until, take_knock(&mut stream)).await?? {
+            return end_with_answer(stream).await;
+        }
+        let mut link = timeout_at(until, Link::await_greeting(stream, self.service())).await??;
         let end_term = |failure| {
             node.failures.try_send(failure).ok();
             io::Error::other("the term has ended")
@@ -179,6 +191,11 @@ impl Port {
             seat.release();
         }
     }
+}
+
+async fn end_with_answer(knock: TcpStream) -> io::Result<Infallible> {
+    answer_knock(knock).await?;
+    Err(io::ErrorKind::UnexpectedEof.into())
 }
 
 fn decode<T: serde::de::DeserializeOwned>(frame: Vec<u8>) -> io::Result<T> {

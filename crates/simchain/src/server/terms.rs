@@ -16,7 +16,7 @@ use super::admin::Clerk;
 use super::log::{Deposed, Log};
 use super::node::Node;
 use super::passing::{Carried, WaysToLeader, start_ferry};
-use super::{Config, bearings, disk};
+use super::{Config, Replicas, bearings, disk};
 
 /// How often a follower looks who leads.
 const LOOK_EVERY: Duration = Duration::from_millis(25);
@@ -68,9 +68,12 @@ impl Terms {
         loop {
             let bearings =
                 bearings::keep_reporting(duty.0.liaison(), self.config.directory.clone());
+            let (liaison, replicas) = (duty.0.liaison(), self.config.replicas.clone());
+            let mates = || replicas.iter().flat_map(Replicas::mates).collect();
             let served = tokio::select! {
                 _ = &mut stop => None,
                 never = bearings => match never {},
+                never = liaison.keep_knocking(mates) => match never {},
                 served = self.serve(&mut duty) => Some(served),
             };
             self.post.send_replace(Post::Vacant);

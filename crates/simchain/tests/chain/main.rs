@@ -5,6 +5,7 @@ mod blocks;
 mod conversion;
 mod crowds;
 mod cycling;
+mod doors;
 mod junk;
 mod mempool;
 mod padding;

@@ -1,16 +1,18 @@
 //! Two replicas whose third is away, of which one may be on a slow host.
 
 use std::fs;
+use std::net::SocketAddr;
 
 use tallyfern_admin::{Endpoint, Role};
 use tallyfern_chain::{ChainClient, ChainControl, Cursor};
-use tallyfern_net::own_loopback;
+use tallyfern_net::{Reservations, own_loopback};
 use tallyfern_wire::crypto::{DhPublic, Secret};
 use tallyfern_wire::directory::{Directory, FeeRate, RelayEntry, RelayStatus, TowerEntry};
 use tallyfern_wire::{GroupId, RelayId, TowerId};
 use tokio::net::TcpListener;
 
 use crate::replicas::{CLIENT, Three, eventually};
+use crate::txs::key;
 
 async fn away_by(three: &Three, index: usize) -> Option<Option<usize>> {
     let status = Endpoint::Local(three.disk(index)).status().await.ok()?;
@@ -39,6 +41,8 @@ async fn a_pairs_leader_answers_while_its_partner_is_silent_but_announces_no_blo
     let client = ChainClient::new(&three.configs[leader].listen);
     for _ in 0..100 {
         assert_eq!(client.tip().await.unwrap(), tip);
+        let look = client.look(Vec::new(), &[bitcoin::OutPoint::null()], &[key(1).public()]).await;
+        assert_eq!(look.unwrap().tip, tip);
     }
     assert!(!lone_block.is_finished());
     three.cuts.send_replace(Vec::new());
@@ -92,6 +96,19 @@ fn directory_with_tower_at(address: String) -> String {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_pairs_lead_moves_to_the_one_that_reaches_the_towers_hosts() {
+    let tower = TcpListener::bind((own_loopback(), 0)).await.unwrap();
+    let address = tower.local_addr().unwrap();
+    tokio::spawn(async move { while tower.accept().await.is_ok() {} });
+    assert_pairs_lead_moves_to_the_one_that_knows(address).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_whose_tower_is_stopped_counts_as_reached() {
+    let mut ports = Reservations::default();
+    assert_pairs_lead_moves_to_the_one_that_knows(ports.any_on(own_loopback()).unwrap()).await;
+}
+
+async fn assert_pairs_lead_moves_to_the_one_that_knows(tower: SocketAddr) {
     let mut three = Three::running().await;
     let file = |three: &Three, index| three.disk(index).with_extension("toml");
     three.stop(0..3).await;
@@ -101,10 +118,7 @@ async fn a_pairs_lead_moves_to_the_one_that_reaches_the_towers_hosts() {
     three.start(0..3).await;
     three.wait_until_all_have(three.mine_to(1).await).await;
     let ([_, partner, _], tip) = pair_up(&mut three).await;
-    let tower = TcpListener::bind((own_loopback(), 0)).await.unwrap();
-    let directory = directory_with_tower_at(tower.local_addr().unwrap().to_string());
-    tokio::spawn(async move { while tower.accept().await.is_ok() {} });
-    fs::write(file(&three, partner), directory).unwrap();
+    fs::write(file(&three, partner), directory_with_tower_at(tower.to_string())).unwrap();
     eventually(async || (three.leader().await == partner).then_some(())).await;
     assert_eq!(three.client.tip().await.unwrap(), tip);
 }

@@ -70,7 +70,7 @@ pub async fn eventually<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
 }
 
 impl Three {
-    async fn plan() -> Self {
+    pub async fn plan() -> Self {
         let (folder, mut ports, host) =
             (TempDir::new().unwrap(), Reservations::default(), own_loopback());
         let [public, raft, control] =
