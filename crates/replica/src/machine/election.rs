@@ -20,8 +20,13 @@ const TURN_TICKS: usize = 2;
 pub(super) const MAX_WRITE_TICKS: u64 = 100;
 pub(super) const MAX_PATIENCE: u64 = 8;
 /// Once the chain has been late for this long and a crowd is waiting, its return can silence a link
-/// for seconds. The election's clock then counts one tick in so many.
-const LASTING_JAM: (u64, u64) = (120, 8);
+/// for seconds, and end it.
+const LASTING_JAM_TICKS: u64 = 120;
+/// The election's clock then counts one tick in so many, which outlasts a link's silence and a
+/// handshake or two.
+const JAMMED_STRETCH: u64 = 16;
+/// With no leader to lose, it allows only for a queue and a lost packet.
+const LEADERLESS_STRETCH: u64 = 3;
 
 pub(super) fn timeout_ticks(index: usize) -> usize {
     ELECTION_TICKS + 1 + TURN_TICKS * index
@@ -34,6 +39,9 @@ impl Machine {
         let (may_stand, defers) = (self.may_stand(), self.defers_to_sound_replicas());
         let stretch = self.own_stretch().max(self.followers_stretch());
         let counts = self.ticks.is_multiple_of(stretch);
+        if self.is_in_lasting_jam() {
+            self.watch.expect_lateness();
+        }
         if !is_syncing && counts {
             self.watch.tick();
         }
@@ -47,7 +55,7 @@ impl Machine {
                 self.resign("its disk does not respond");
             }
             StateRole::Leader => {
-                self.watch.on_leading();
+                self.watch.expect_lateness();
                 // A slow write may have kept it from ticking.
                 if write_ticks > 0 {
                     raft.ping();
@@ -77,8 +85,16 @@ impl Machine {
         }
     }
 
+    fn is_in_lasting_jam(&self) -> bool {
+        self.crowded_jam_ticks() >= LASTING_JAM_TICKS
+    }
+
     pub(super) fn own_stretch(&self) -> u64 {
-        let least = if self.crowded_jam_ticks() >= LASTING_JAM.0 { LASTING_JAM.1 } else { 1 };
+        let least = match (self.is_in_lasting_jam(), self.leader()) {
+            (false, _) => 1,
+            (true, None) => LEADERLESS_STRETCH,
+            (true, Some(_)) => JAMMED_STRETCH,
+        };
         self.peers.iter().map(|it| it.distance.stretch(self.ticks)).fold(least, u64::max)
     }
 
@@ -126,11 +142,12 @@ impl Machine {
     /// Far apart, two replicas can both ask for pre-votes before either hears the other, and would
     /// then split the vote. The higher index stands back.
     pub(super) fn defer_to_rival(&mut self, peer: usize, message: &Message) {
+        let is_far = self.peers[peer].distance.stretch(self.ticks) > 1 || self.is_in_lasting_jam();
         let raft = &mut self.node.raft;
         if message.msg_type == MessageType::MsgRequestPreVote
             && raft.state == StateRole::PreCandidate
             && peer < self.index
-            && self.peers[peer].distance.stretch(self.ticks) > 1
+            && is_far
             && message.term > raft.term
             && raft.raft_log.is_up_to_date(message.index, message.log_term)
         {
@@ -178,8 +195,11 @@ impl Machine {
         self.peers[peer].unlinked_tick = self.ticks;
         (self.peers[peer].fitness, self.peers[peer].knocks) = Default::default();
         self.hear_of_health(peer, None);
-        self.watch.on_link_closed(peer);
         self.node.report_unreachable(raft_id(peer));
+        if self.is_in_lasting_jam() {
+            return;
+        }
+        self.watch.on_link_closed(peer);
         if self.node.raft.leader_id == raft_id(peer) {
             self.hasten_election();
         }

@@ -11,7 +11,7 @@ use super::doors::Door;
 use super::reach::Remoteness;
 
 /// A shorter wait is not worth a change of leader.
-pub(super) const SLOW_MS: u32 = 300;
+const SLOW_MS: u32 = 300;
 /// Waits that are alike can differ by less than this factor.
 const WAIT_RATIO: u32 = 3;
 /// An heir that is chosen for another cause may be this much slower.

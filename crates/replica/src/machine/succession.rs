@@ -4,16 +4,17 @@ use raft::{ProgressState, StateRole};
 
 use super::doors::Door;
 use super::election::{ELECTION_TICKS, MAX_WRITE_TICKS, TICK};
-use super::fitness::{Cause, Fitness, Rest, SLOW_MS, Vitals};
+use super::fitness::{Cause, Fitness, Rest, Vitals};
 use super::{Machine, raft_id};
 
 /// For how long an owner may give no sign of life.
 const OWNER_TICKS: u64 = 300;
 /// For how long a cause must hold. A link that has come back for all is seen by each within this.
 const PATIENCE_TICKS: u64 = 30;
-/// In a jam, one lucky answer of the chain makes an heir seem better for two seconds. While a replica
-/// is missing, one that has had a slow answer within this time must stay better for as long.
-const LUCK_TICKS: u64 = 120;
+/// In a jam, who has last heard the chain is a matter of luck. So an heir is judged by its slowest
+/// answer in so many seconds, and a leader by its latest.
+const LUCK_SECONDS: usize = 6;
+const TICKS_A_SECOND: u64 = 20;
 /// A leader whose disk alone stalls leaves once that has cost its phones as much as a move would.
 const STALLED_TICKS: u64 = 24;
 /// A disk that takes less than this has no share in another's stall.
@@ -45,6 +46,8 @@ const FORGIVEN_AFTER_TICKS: u64 = 2 * 60 * 60 * 20;
 #[derive(Default)]
 pub(super) struct Succession {
     vitals: Vitals,
+    /// The chain's longest time in each second, the latest first.
+    chain_ms: [u32; LUCK_SECONDS],
     jammed_since_tick: Option<u64>,
     /// The last that a leader said, which outlasts its silence.
     leader_has_time: bool,
@@ -161,9 +164,6 @@ impl Machine {
 
     pub(super) fn hear_fitness(&mut self, peer: usize, fitness: Fitness) {
         self.peers[peer].fitness = Some((fitness, self.ticks));
-        if fitness.vitals.chain_ms >= SLOW_MS {
-            self.peers[peer].slow_chain_tick = Some(self.ticks);
-        }
     }
 
     /// What `peer` has just said of itself.
@@ -183,7 +183,19 @@ impl Machine {
         self.fitness_of(peer).or(last.filter(|_| self.fitness.vitals.hosts_ms.is_some()))
     }
 
+    /// As the others are to judge this replica.
+    fn vitals_at_worst(&mut self) -> Vitals {
+        let Succession { vitals, chain_ms, .. } = &mut self.succession;
+        if self.ticks.is_multiple_of(TICKS_A_SECOND) {
+            chain_ms.rotate_right(1);
+            chain_ms[0] = 0;
+        }
+        chain_ms[0] = chain_ms[0].max(vitals.chain_ms);
+        Vitals { chain_ms: chain_ms.iter().copied().fold(0, u32::max), ..*vitals }
+    }
+
     pub(super) fn tick_succession(&mut self) {
+        let vitals = self.vitals_at_worst();
         if let Some(leader) = self.leaders_fitness() {
             self.succession.leader_has_time = leader.vitals.has_time;
         }
@@ -196,7 +208,7 @@ impl Machine {
             disk_ms: in_ms(self.syncs.at_worst(self.write_ticks())),
             remoteness: self.remoteness(),
             stretch: self.own_stretch(),
-            vitals: succession.vitals,
+            vitals,
             leaves_for: under_way.map(|it| it.cause),
             door: Door::Unknown,
         };
@@ -226,8 +238,6 @@ impl Machine {
         };
         let (order_patience, order_spread) =
             best.filter(is_steady).map_or((ORDER_TICKS, ORDER_SPREAD_TICKS), |_| HOMING_TICKS);
-        let slow_chain_tick = best.and_then(|(_, heir)| self.peers[heir].slow_chain_tick);
-        let may_be_lucky = slow_chain_tick.is_some_and(|tick| now - tick < LUCK_TICKS);
         let stalls_alone = self.lone_stall_ticks().is_some();
         let own_turn_ticks = (PATIENCE_TICKS + self.run % SPREAD_TICKS) * patience;
         let Succession { trouble_ticks, order_ticks, rest, rests, .. } = &mut self.succession;
@@ -243,7 +253,6 @@ impl Machine {
             {
                 *trouble_ticks >= JAM_TICKS + self.run % JAM_TICKS
             }
-            Cause::NoChain if !is_whole && may_be_lucky => *trouble_ticks >= LUCK_TICKS,
             Cause::BusyMachine => *trouble_ticks * u64::from(haste) >= own_turn_ticks,
             Cause::SlowChain if !is_whole => *trouble_ticks >= own_turn_ticks,
             Cause::OldDirectory | Cause::Damage => true,
@@ -274,7 +283,8 @@ impl Machine {
         let raft = &self.node.raft;
         let lasting_ticks = || self.syncs.at_best(self.write_ticks());
         let disk_ms = in_ms(self.lone_stall_ticks().unwrap_or_else(lasting_ticks));
-        let own = Fitness { disk_ms, door: self.own_door(), ..self.fitness };
+        let own =
+            Fitness { disk_ms, vitals: self.own_vitals(), door: self.own_door(), ..self.fitness };
         let may_leave = !own.is_resting || self.succession.rest.0 == raft.term;
         let weigh = |peer: usize| {
             let progress = raft.prs().get(raft_id(peer))?;
@@ -284,11 +294,6 @@ impl Machine {
             let disk_ms = |it| self.fitness_of(it).map_or(u32::MAX, |it| it.disk_ms);
             let rest = Rest::of(self.voting_others().filter(|&it| it != peer).map(disk_ms));
             let (rank, cause) = own.yields_to(&heir, peer < self.index, rest)?;
-            // In a congested network, who has last heard the chain is a matter of luck.
-            let is_luck = matches!(cause, Cause::NoChain | Cause::SlowChain)
-                && heir.vitals.chain_ms >= SLOW_MS
-                && self.peers[peer].distance.stretch(self.ticks) > 1;
-            (!is_luck).then_some(())?;
             // Commits wait while an heir catches up, which costs nothing if nobody is served.
             (cause == Cause::NoChain || progress.matched >= self.recently_committed())
                 .then_some(())?;
@@ -325,8 +330,8 @@ impl Machine {
     /// Raft gives up a hand-over after one election's time, which is too short for a slow disk. And
     /// an entry proposed after that would cost the heir its election.
     pub(super) fn tick_leader(&mut self) {
+        let (now, lacks_chain) = (self.ticks, self.own_vitals().lacks_chain());
         let (raft, under_way) = (&mut self.node.raft, &mut self.succession.under_way);
-        let (now, lacks_chain) = (self.ticks, self.fitness.vitals.lacks_chain());
         *under_way = under_way.take().and_then(|mut it| {
             let progress = raft.prs().get(it.heir)?;
             let has_all = progress.matched == raft.raft_log.last_index();

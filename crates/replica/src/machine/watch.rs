@@ -60,14 +60,9 @@ impl Watch {
         self.is_needed
     }
 
-    /// If it is deposed and lives to tell, the election may have been false.
-    pub fn on_leading(&mut self) {
-        self.remember(ELECTION_TICKS);
-    }
-
-    /// A replica has started again. The leader has its backlog to read and send, and it knows nothing
-    /// of that leader's lateness.
-    pub fn on_restart(&mut self) {
+    /// In a jam. After a replica's start, as the leader then has a backlog to read and send. And while
+    /// this one leads: if it is deposed and lives to tell, the election may have been false.
+    pub fn expect_lateness(&mut self) {
         self.remember(ELECTION_TICKS);
     }
 

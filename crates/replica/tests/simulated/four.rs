@@ -205,7 +205,7 @@ fn the_slowest_of_three_followers_is_spared_unless_it_is_the_first_in_turn() {
         }
         let (syncs, is_first_in_turn) =
             (cluster.syncs - syncs, Some(&slow) == followers.iter().min());
-        assert!(syncs < 300 * 3 + 200 || is_first_in_turn, "{syncs} fsyncs");
+        assert!(syncs < 300 * (3 + u64::from(is_first_in_turn)) + 200, "{syncs} fsyncs");
     }
 }
 

@@ -120,6 +120,8 @@ const SOUND: Vitals = Vitals {
     hosts_ms: None,
 };
 const NO_CHAIN: Vitals = Vitals { chain_ms: Vitals::NO_ANSWER_MS, ..SOUND };
+/// Unlike a lost chain, this is forgotten at once.
+const NO_HEIR: Vitals = Vitals { is_outdated: true, ..SOUND };
 const CALM: Vitals = Vitals { has_time: true, ..SOUND };
 
 const fn starved(millicores: u32) -> Vitals {
@@ -255,16 +257,30 @@ fn in_a_jam_a_leader_bears_a_busy_machine_a_long_way_or_a_slow_chain_for_a_minut
 }
 
 #[test]
-fn in_a_lasting_jam_two_seconds_of_silence_cost_no_lead() {
+fn in_a_lasting_jam_seconds_of_silence_and_the_end_of_its_links_cost_no_lead() {
     for (jammed_ms, keeps_lead) in [(1000, false), (7000, true)] {
         let (mut cluster, leader, term) = lightly_loaded(0);
         report(&mut cluster, leader, [Vitals { is_jammed: true, ..SOUND }; 3]);
         cluster.run_for(jammed_ms);
         cluster.isolate(leader);
-        cluster.run_for(2000);
+        cluster.run_for(3000);
+        cluster.close_links(leader);
+        cluster.run_for(4000);
         let has_lead = cluster.believes_it_leads(leader) && cluster.newest_term() == term;
         assert_eq!(has_lead, keeps_lead);
         assert!(cluster.reaches(5000, |it| it.newest_term() > term));
+    }
+}
+
+#[test]
+fn a_jam_that_has_cost_the_lead_does_not_hold_up_the_next_election() {
+    for seed in 0..12 {
+        let (mut cluster, leader, term) = lightly_loaded(seed);
+        report(&mut cluster, leader, [Vitals { is_jammed: true, ..SOUND }; 3]);
+        cluster.cut = [[true; 3]; 3];
+        cluster.run_for(15_000 + 430 * seed);
+        (cluster.cut, cluster.distance_ms) = (Default::default(), [150; 3]);
+        assert!(cluster.reaches(3500, |it| it.newest_term() > term), "seed {seed}");
     }
 }
 
@@ -279,15 +295,18 @@ fn a_late_chain_slows_no_election_while_the_leader_lets_every_caller_in() {
 }
 
 #[test]
-fn while_a_replica_is_missing_one_lucky_answer_of_the_chain_moves_no_lead() {
-    let (mut cluster, leader, term) = lightly_loaded(0);
-    cluster.crash((leader + 2) % 3);
-    for vitals in [NO_CHAIN, SOUND].repeat(4) {
-        machine(&mut cluster, leader).report(NO_CHAIN);
-        machine(&mut cluster, (leader + 1) % 3).report(vitals);
-        cluster.run_for(2500);
+fn one_lucky_answer_of_the_chain_moves_no_lead_but_an_heir_that_keeps_it_does() {
+    for is_whole in [true, false] {
+        let (mut cluster, leader, term) = lightly_loaded(0);
+        report(&mut cluster, leader, [NO_CHAIN; 3]);
+        (!is_whole).then(|| cluster.crash((leader + 2) % 3));
+        for vitals in [NO_CHAIN, SOUND].repeat(4) {
+            machine(&mut cluster, (leader + 1) % 3).report(vitals);
+            cluster.run_for(2500);
+        }
+        assert_eq!(cluster.newest_term(), term);
+        assert!(cluster.reaches(5500, |it| it.newest_term() > term));
     }
-    assert_eq!(cluster.newest_term(), term);
 }
 
 #[test]
@@ -345,7 +364,7 @@ fn heir_of_a_leader_with_no_chain(
     within_ms: u64,
 ) -> usize {
     let (mut cluster, leader, term) = lightly_loaded(seed);
-    report(&mut cluster, leader, [NO_CHAIN; 3]);
+    report(&mut cluster, leader, [NO_CHAIN, NO_HEIR, NO_HEIR]);
     cluster.conditions.load = 5.0 * LIGHT_LOAD;
     cluster.slowness_ms = slowness_ms;
     cluster.slowness_ms.rotate_right(leader);

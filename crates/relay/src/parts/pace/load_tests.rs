@@ -18,6 +18,7 @@ struct Model {
     on_the_way: VecDeque<f64>,
     at_towers: VecDeque<(u64, f64)>,
     longest_ms: u64,
+    has_slow_turns: bool,
 }
 
 impl Model {
@@ -30,7 +31,9 @@ impl Model {
             let backlog_ms = self.at_towers.front().map_or(0, |it| self.now_ms - it.0);
             self.longest_ms = self.longest_ms.max(backlog_ms);
             self.load.set_backlog(if backlog_ms < 100 { 0 } else { backlog_ms });
+            self.has_slow_turns.then(|| self.load.on_slow_turn());
             self.brake.look(Level::Prompt, &self.load, self.in_line >= 1.0, self.now_ms);
+            self.load.end_turn(self.now_ms);
             let mut started = 0.0;
             while self.in_line >= 1.0 && self.brake.free_at_us() <= self.now_ms * 1000 {
                 self.brake.charge(0, self.now_ms);
@@ -73,6 +76,24 @@ fn the_line_is_gone_soon_after_the_towers_have_time_again() {
 }
 
 #[test]
+fn slow_turns_leave_80_starts_a_second_and_the_rate_returns_while_phones_wait() {
+    const IDLE_TOWERS: f64 = 1e6;
+    let mut model = Model::default();
+    model.run(10, 150.0, IDLE_TOWERS);
+    model.has_slow_turns = true;
+    model.run(10, 150.0, IDLE_TOWERS);
+    let least = model.run(10, 150.0, IDLE_TOWERS);
+    assert!((79.0..=81.0).contains(&least) && model.in_line > 1000.0, "{least}");
+    model.has_slow_turns = false;
+    let seconds_until = |model: &mut Model, is_reached: fn(&Model) -> bool| {
+        (1..60).find(|_| (model.run(1, 150.0, IDLE_TOWERS), is_reached(model)).1).unwrap()
+    };
+    let has_old_rate = seconds_until(&mut model, |it| it.brake.rate() >= Some(150));
+    let has_no_line = seconds_until(&mut model, |it| it.in_line < 1.0);
+    assert!(has_old_rate <= 5 && has_no_line <= 6, "{has_old_rate} s and {has_no_line} s more");
+}
+
+#[test]
 fn after_a_long_overload_work_starts_a_little_at_a_time() {
     let (mut brake, mut load) = (Brake::default(), Load::default());
     let mut starts_after = |turns_ms: std::ops::Range<u64>, is_overloaded: bool| {
@@ -87,8 +108,8 @@ fn after_a_long_overload_work_starts_a_little_at_a_time() {
     };
     assert_eq!(starts_after(1000..1100, false), 101);
     assert_eq!(starts_after(1100..1200, true), 101);
-    assert!((1..=7).contains(&starts_after(1200..3000, true)));
-    assert_eq!(starts_after(3000..10_000, false), 101);
+    assert_eq!(starts_after(1200..3000, true), 5);
+    assert_eq!(starts_after(3000..9000, false), 101);
 }
 
 #[test]
