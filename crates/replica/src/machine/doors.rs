@@ -41,13 +41,10 @@ impl Knocks {
 }
 
 impl Machine {
-    /// A knock that fails while the link to the same machine is late too is the network's fault. The
-    /// lead would only take that along, so it does not count.
+    /// A failure counts only while the link to the same machine is prompt.
     pub fn note_knock(&mut self, peer: usize, is_answered: bool) {
-        let peer = &mut self.peers[peer];
-        let counts =
-            is_answered || peer.reach.is_prompt(peer.distance.least_round_trip(), self.ticks);
-        let knocks = &mut peer.knocks;
+        let counts = is_answered || self.has_prompt_link(peer);
+        let knocks = &mut self.peers[peer].knocks;
         if std::mem::replace(&mut knocks.was_answered, is_answered) != is_answered {
             knocks.in_a_row = 0;
         }

@@ -11,7 +11,7 @@ use super::doors::Door;
 use super::reach::Remoteness;
 
 /// A shorter wait is not worth a change of leader.
-const SLOW_MS: u32 = 300;
+pub(super) const SLOW_MS: u32 = 300;
 /// Waits that are alike can differ by less than this factor.
 const WAIT_RATIO: u32 = 3;
 /// An heir that is chosen for another cause may be this much slower.
@@ -19,8 +19,8 @@ const ALIKE_MS: u32 = 100;
 /// A leader that the chain does not answer gives way to one that it answers within this.
 const USABLE_CHAIN_MS: u32 = 1400;
 const LEAST_GAIN_MILLICORES: u32 = 200;
-/// A leader goes back to a replica that has this much, though its own machine has more.
-const ENOUGH_MILLICORES: u32 = 2000;
+/// A replica with this much has room for a leader and its phones' dials, whatever the leader's own has.
+pub(super) const ENOUGH_MILLICORES: u32 = 2000;
 
 /// What an owner measures, in either role. See [`Machine::report`](crate::Machine::report).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

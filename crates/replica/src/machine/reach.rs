@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::message::Body;
 use super::succession::in_ms;
-use super::{MAX_REPLICAS, Machine};
+use super::{MAX_REPLICAS, Machine, Peer};
 
 const PING_EVERY_TICKS: u64 = 30;
 /// Ticks are coarse, and a busy machine answers late.
@@ -44,13 +44,6 @@ impl Reach {
         (self.round_trips[0], self.answered_tick) = (now.saturating_sub(sent_tick), Some(now));
     }
 
-    /// Whether every recent ping has had its answer, and none has queued.
-    pub fn is_prompt(&self, least_round_trip: u64, now: u64) -> bool {
-        let longest = least_round_trip + NEAR_TICKS;
-        self.answered_tick.is_some_and(|at| now - at <= PING_EVERY_TICKS + NEAR_TICKS)
-            && self.round_trips.iter().all(|&it| it <= longest)
-    }
-
     fn recent_trips(&self, now: u64) -> impl Iterator<Item = u64> {
         let is_recent = self.answered_tick.is_some_and(|at| now - at <= 3 * PING_EVERY_TICKS);
         self.round_trips.into_iter().filter(move |_| is_recent)
@@ -67,6 +60,15 @@ impl Machine {
     /// It is not held back for a spared follower, and takes no pulse's place.
     pub(super) fn send_probe(&mut self, peer: usize, body: Body) {
         self.probes.push(self.frame(peer, body));
+    }
+
+    /// Whether every recent ping has had its answer, and none has queued. If not, what else is lost
+    /// may be the network's fault, and the lead would only take that along.
+    pub(super) fn has_prompt_link(&self, peer: usize) -> bool {
+        let Peer { reach, distance, .. } = &self.peers[peer];
+        let longest = distance.least_round_trip() + NEAR_TICKS;
+        reach.answered_tick.is_some_and(|at| self.ticks - at <= PING_EVERY_TICKS + NEAR_TICKS)
+            && reach.round_trips.iter().all(|&it| it <= longest)
     }
 
     pub(super) fn remoteness(&self) -> Remoteness {

@@ -4,7 +4,7 @@ use raft::{ProgressState, StateRole};
 
 use super::doors::Door;
 use super::election::{ELECTION_TICKS, MAX_WRITE_TICKS, TICK};
-use super::fitness::{Cause, Fitness, Rest, Vitals};
+use super::fitness::{Cause, ENOUGH_MILLICORES, Fitness, Rest, SLOW_MS, Vitals};
 use super::{Machine, raft_id};
 
 /// For how long an owner may give no sign of life.
@@ -31,7 +31,7 @@ const ORDER_SPREAD_TICKS: u64 = 1200;
 /// site can leave one machine with far more than its share.
 const HOMING_TICKS: (u64, u64) = (200, 400);
 /// In a jam every machine seems busy or far, and a move would add all its phones' dials. A leader
-/// then bears those, and a slow chain, for this long, or up to twice that.
+/// then bears those, and a slow chain, for this long, or up to twice that, unless its heir has room.
 const JAM_TICKS: u64 = 1200;
 /// While a replica is missing, the machines that are left have its work too, and all are busy. A
 /// leader then bears a lack of CPU or a slow chain this many times as long.
@@ -246,10 +246,12 @@ impl Machine {
             *ticks = ticks.saturating_add_signed(if is_for_order == Some(counts) { 1 } else { -1 });
         }
         let Some((cause, heir)) = best else { return };
+        // A follower that is jammed itself says that it has no CPU.
+        let has_room = |cause| cause == Cause::BusyMachine && heirs_millicores >= ENOUGH_MILLICORES;
         let is_due = match cause {
             Cause::Order => *order_ticks >= order_patience + self.run % order_spread,
             Cause::BusyMachine | Cause::Distance | Cause::SlowChain
-                if self.fitness.vitals.is_jammed =>
+                if self.fitness.vitals.is_jammed && !has_room(cause) =>
             {
                 *trouble_ticks >= JAM_TICKS + self.run % JAM_TICKS
             }
@@ -294,6 +296,9 @@ impl Machine {
             let disk_ms = |it| self.fitness_of(it).map_or(u32::MAX, |it| it.disk_ms);
             let rest = Rest::of(self.voting_others().filter(|&it| it != peer).map(disk_ms));
             let (rank, cause) = own.yields_to(&heir, peer < self.index, rest)?;
+            let shares_trouble = heir.vitals.chain_ms >= SLOW_MS && !self.has_prompt_link(peer);
+            (!shares_trouble || !matches!(cause, Cause::NoChain | Cause::SlowChain))
+                .then_some(())?;
             // Commits wait while an heir catches up, which costs nothing if nobody is served.
             (cause == Cause::NoChain || progress.matched >= self.recently_committed())
                 .then_some(())?;

@@ -249,11 +249,40 @@ fn in_a_jam_a_leader_bears_a_busy_machine_a_long_way_or_a_slow_chain_for_a_minut
     let slow_chain = Vitals { chain_ms: 1000, ..SOUND };
     for (vitals, distance_ms) in [(starved(200), 0), (SOUND, 200), (slow_chain, 0)] {
         let (mut cluster, leader, term) = lightly_loaded(0);
-        report(&mut cluster, leader, [Vitals { is_jammed: true, ..vitals }, SOUND, SOUND]);
+        let heir = Vitals { millicores: if vitals.is_starved { 1900 } else { 4000 }, ..SOUND };
+        report(&mut cluster, leader, [Vitals { is_jammed: true, ..vitals }, heir, heir]);
         cluster.distance_ms[leader] = distance_ms;
         assert!(!cluster.reaches(59_000, |it| it.newest_term() > term), "{distance_ms} ms");
         assert!(cluster.reaches(75_000, |it| it.newest_term() > term), "{distance_ms} ms");
     }
+}
+
+#[test]
+fn a_jammed_leader_with_a_line_and_no_cpu_goes_to_an_heir_that_has_room() {
+    let (mut cluster, leader, term) = lightly_loaded(0);
+    let jammed_follower = Vitals { millicores: 0, is_jammed: true, ..SOUND };
+    report(
+        &mut cluster,
+        leader,
+        [Vitals { is_jammed: true, ..starved(600) }, jammed_follower, SOUND],
+    );
+    assert!(cluster.reaches(4500, |it| it.newest_term() > term));
+    assert_eq!(cluster.leader(), Some((leader + 2) % 3));
+}
+
+#[test]
+fn in_a_full_network_an_heir_that_the_chain_answers_late_is_no_better() {
+    let (mut cluster, leader, term) = lightly_loaded(0);
+    cluster.run_for(3000);
+    for distance_ms in [60, 130, 200] {
+        cluster.distance_ms = [distance_ms; 3];
+        cluster.run_for(1500);
+    }
+    let late = Vitals { chain_ms: 600, ..SOUND };
+    report(&mut cluster, leader, [NO_CHAIN, late, late]);
+    assert!(!cluster.reaches(20_000, |it| it.newest_term() > term));
+    cluster.distance_ms = [0; 3];
+    assert!(cluster.reaches(10_000, |it| it.newest_term() > term));
 }
 
 #[test]
