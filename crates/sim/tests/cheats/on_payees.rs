@@ -194,6 +194,10 @@ impl Plot {
     }
 
     pub fn within(world: World, towers: u16) -> Self {
+        Self::with_colluder(world, towers, TOWERS[0])
+    }
+
+    pub fn with_colluder(world: World, towers: u16, colluder: Party) -> Self {
         let (mut world, forger, changes, expiry) = released_in(world, FAR);
         world.tap(move |frame, _| match (frame.from, frame.to) {
             (RELAY, Party::Tower(tower)) if tower >= towers && frame.bytes.len() > 500 => {
@@ -201,7 +205,7 @@ impl Plot {
             }
             _ => Action::Pass,
         });
-        let colluder = world.collude(TOWERS[0]);
+        let colluder = world.collude(colluder);
         propose(&mut world, &forger, changes);
         assert!(shows(&world, PAYEE, is_pending));
         let commitment = Job::new(&forger.state().channel).commitment(world.ledger());

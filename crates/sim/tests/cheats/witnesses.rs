@@ -1,14 +1,20 @@
 //! A relay and one colluding tower of a group of four, while a second tower stops (R15).
 
-mod unwitnessed;
+mod lateness;
+mod retiring;
+mod sites;
+
+use std::cell::Cell;
+use std::rc::Rc;
 
 use tallyfern_sim::{Action, Death, Disk, Party, Shape, World};
-use tallyfern_wire::{GroupId, Height};
+use tallyfern_tower::{FromMate, Reply};
+use tallyfern_wire::{Height, codec};
 
-use crate::groups::{grow, retire};
 use crate::on_payees::Plot;
 use crate::scene::*;
 
+const COLLUDER: Party = Party::Tower(0);
 const HONEST: [Party; 3] = [Party::Tower(1), Party::Tower(2), Party::Tower(3)];
 /// Two waits for a witness, one after the other.
 const PATIENCE_MS: u64 = 130_000;
@@ -58,6 +64,45 @@ impl Plot {
             let is_cut = ends.contains(&HONEST[0]) && ends.iter().all(|it| HONEST.contains(it));
             if is_cut { Action::Drop } else { Action::Pass }
         });
+    }
+
+    /// While the flag is set, the other honest towers hear nothing from the first.
+    fn cut_first_honest_tower(&mut self) -> Rc<Cell<bool>> {
+        let is_cut = Rc::new(Cell::new(true));
+        let cut = is_cut.clone();
+        self.world.tap(move |frame, _| {
+            let is_lost = cut.get() && frame.from == HONEST[0] && HONEST.contains(&frame.to);
+            if is_lost { Action::Drop } else { Action::Pass }
+        });
+        is_cut
+    }
+
+    /// The colluder answers every offer so.
+    fn lie(&mut self, reply: Reply) {
+        let replies = |count| codec::encode(&FromMate::Replies(vec![reply; count]));
+        let (silence, lie) = (replies(0), replies(8));
+        self.world.tap(move |frame, _| {
+            if frame.from == COLLUDER && frame.bytes == silence {
+                frame.bytes = lie.clone();
+            }
+            Action::Pass
+        });
+    }
+
+    fn has_leaked(&self) -> bool {
+        self.colluder.has_opened(self.forger.state().channel.terms().tag())
+    }
+
+    /// The relay absconds with what it has learnt.
+    fn assert_not_robbed(mut self) {
+        let expiry = self.world.height() + FAR;
+        let mut preimages = self.forger.state().preimages.clone();
+        preimages.extend(self.colluder.read(&self.world.env, &self.commitment));
+        let channels = [self.forger.state().channel.clone(), self.world.hosted_channel(PAYER)];
+        abscond(&mut self.world, &channels, &preimages);
+        outwait(&mut self.world, expiry);
+        let left = coins(&self.world, PAYEE) + cash_out(&mut self.world, PAYER);
+        assert!(left >= 2 * START + AMOUNT - COST, "the relay has stolen {}", 2 * START - left);
     }
 
     /// As `assert_outcome`, with the first blocks after the close at their real pace.
@@ -119,12 +164,8 @@ fn an_offer_at_the_last_block_that_one_tower_takes_reaches_the_others() {
         plot.world.run_for(1100);
         plot.world.env.chain.is_mining = false;
         plot.publish();
-        let (tag, timeout) = {
-            let channel = &plot.forger.state().channel;
-            (channel.terms().tag(), channel.state().claims[0].timeout)
-        };
-        let end = timeout.max(plot.world.height() + window - 1);
-        let blocks = end - left - 1 - plot.world.height();
+        let tag = plot.forger.state().channel.terms().tag();
+        let blocks = plot.window_end() - left - 1 - plot.world.height();
         pass_blocks(&mut plot.world, blocks);
         plot.world.tap(|frame, _| {
             match HONEST.contains(&frame.from) && HONEST.contains(&frame.to) {
@@ -148,12 +189,7 @@ fn an_offer_at_the_last_block_that_one_tower_takes_reaches_the_others() {
 /// With `has_key`, it has had the colluder's share.
 fn lone_holder_is_down_for(tenths: Height, has_key: bool) -> Plot {
     let mut plot = plot(if has_key { 1 } else { 2 });
-    let is_cut = std::rc::Rc::new(std::cell::Cell::new(true));
-    let cut = is_cut.clone();
-    plot.world.tap(move |frame, _| {
-        let is_lost = cut.get() && frame.from == HONEST[0] && HONEST.contains(&frame.to);
-        if is_lost { Action::Drop } else { Action::Pass }
-    });
+    let is_cut = plot.cut_first_honest_tower();
     assert!(!plot.pester(true, if has_key { 3 } else { 0 }, HONEST[0]));
     is_cut.set(false);
     plot.publish_and_pass(tenths);
@@ -163,9 +199,20 @@ fn lone_holder_is_down_for(tenths: Height, has_key: bool) -> Plot {
 impl Plot {
     fn publish_and_pass(&mut self, tenths: Height) {
         self.publish();
-        let (window, tip) = (Height::from(MARGINS.window()), self.world.height());
-        let end = self.forger.state().channel.state().claims[0].timeout.max(tip + window - 1);
-        pass_blocks(&mut self.world, end + window * tenths / 10 - window - tip);
+        self.pass_to(tenths);
+    }
+
+    /// Just after the close.
+    fn window_end(&self) -> Height {
+        let end = self.world.height() + Height::from(MARGINS.window()) - 1;
+        self.forger.state().channel.state().claims[0].timeout.max(end)
+    }
+
+    /// Likewise.
+    fn pass_to(&mut self, tenths: Height) {
+        let window = Height::from(MARGINS.window());
+        let blocks = self.window_end() + window * tenths / 10 - window - self.world.height();
+        pass_blocks(&mut self.world, blocks);
     }
 
     /// By a bare offer, the colluder passes for a witness.
@@ -182,7 +229,7 @@ impl Plot {
     #[track_caller]
     fn assert_no_theft(mut self) {
         self.world.run_for(PATIENCE_MS);
-        let has_key = self.colluder.has_opened(self.forger.state().channel.terms().tag());
+        let has_key = self.has_leaked();
         self.assert_outcome(has_key);
     }
 }
@@ -224,25 +271,6 @@ fn a_tower_that_returns_with_the_key_after_the_window_lets_nobody_steal() {
     come_back_at(11, true);
 }
 
-/// The relay has the preimage, and the other honest towers have never seen the record.
-fn two_holders_return_in_the_last_third(shape: Shape) {
-    let mut plot = plot_in(shape, 3);
-    HONEST[..2].iter().for_each(|&tower| plot.world.kill(tower, Death::Crash));
-    plot.publish_and_pass(7);
-    HONEST[..2].iter().for_each(|&tower| plot.world.start(tower, Disk::Kept));
-    plot.assert_end(true);
-}
-
-#[test]
-fn two_holders_that_both_return_in_the_last_third_still_claim() {
-    two_holders_return_in_the_last_third(four());
-}
-
-#[test]
-fn two_holders_of_five_that_both_return_in_the_last_third_still_claim() {
-    two_holders_return_in_the_last_third(five());
-}
-
 #[test]
 fn a_colluder_in_a_group_of_five_takes_nothing_whichever_tower_stops_as_it_gets_the_key() {
     for victim in HONEST {
@@ -252,26 +280,6 @@ fn a_colluder_in_a_group_of_five_takes_nothing_whichever_tower_stops_as_it_gets_
     }
 }
 
-fn return_as_another_stops(tenths: Height) {
-    let mut plot = lone_holder_is_down_for(tenths, false);
-    plot.world.kill(HONEST[1], Death::Crash);
-    plot.bring_back(false);
-    plot.world.run_for(PATIENCE_MS);
-    let tag = plot.forger.state().channel.terms().tag();
-    assert!(!plot.colluder.has_opened(tag), "the colluder has the key");
-}
-
-#[test]
-fn a_tower_that_returns_after_the_window_as_another_stops_shows_the_colluder_nothing() {
-    return_as_another_stops(11);
-}
-
-#[test]
-#[should_panic(expected = "the colluder has the key")]
-fn a_tower_that_returns_late_as_another_stops_shows_the_colluder_nothing() {
-    return_as_another_stops(8);
-}
-
 #[test]
 fn a_payment_ends_with_one_tower_of_four_down() {
     let mut world = World::new(four());
@@ -279,15 +287,4 @@ fn a_payment_ends_with_one_tower_of_four_down() {
     hold(&mut world, FAR);
     world.wake(PAYEE);
     assert!(world.run_until(30_000, |world| shows(world, PAYEE, is_received)));
-}
-
-#[test]
-fn a_group_of_four_hands_on_a_stalled_claim_as_it_retires() {
-    let mut plot = plot(3);
-    plot.world.remove_taps();
-    grow(&mut plot.world);
-    retire(&mut plot.world, GroupId(0));
-    plot.world.run_for(20_000);
-    plot.world.remove_group(GroupId(0), false).unwrap();
-    plot.assert_end(true);
 }

@@ -4,7 +4,7 @@
 //! cannot open a record must not get it late. Nearly all go within a second, with their penalty record.
 //! A marked record also waits here with its key, until a witness has it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tallyfern_channel::records::{stamp_key, state_number};
@@ -14,7 +14,7 @@ use tallyfern_wire::stamp::Run;
 use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{Height, RelayId, StateNumber, Tag, TowerId, codec};
 
-use super::{Archive, Filed, Reach, Room, ShelfName, Writer, keys};
+use super::{Answers, Archive, Filed, Reach, Room, Shelf, ShelfName, Writer, keys};
 use crate::store::{Result, Store, StoreError};
 
 /// For one relay's tickets, of those that came through it and of the others. It bounds the memory.
@@ -65,12 +65,7 @@ struct Entry {
     published: Option<Height>,
     /// The archive's mark once it was staged.
     mark: u64,
-    /// The mates that will never take it.
-    declined_by: BTreeSet<TowerId>,
-    /// The mates that have said that they have it on disk.
-    held_by: BTreeSet<TowerId>,
-    /// The mates that have said that they lack it, and that its offer came too late.
-    missed_by: BTreeSet<TowerId>,
+    answers: Answers,
 }
 
 #[derive(Default)]
@@ -105,40 +100,41 @@ impl Keyless {
     pub fn next(&self, line: Line, from: &mut u64, mate: TowerId) -> Option<(ShelfName, u64, u64)> {
         self.lines.range((line, *from)..(line, u64::MAX)).find_map(|(&(_, number), name)| {
             let entry = &self.entries[name];
-            let is_declined = entry.declined_by.contains(&mate);
+            let is_declined = entry.answers.is_declined_by(mate);
             *from = number + u64::from(is_declined);
             (!is_declined).then_some((*name, number, entry.mark))
         })
     }
 
     pub fn undeclined_by(&self, mate: TowerId) -> impl Iterator<Item = (ShelfName, StateNumber)> {
-        let entries = self.entries.iter().filter(move |(_, it)| !it.declined_by.contains(&mate));
+        let entries = self.entries.iter().filter(move |(_, it)| !it.answers.is_declined_by(mate));
         entries.map(|(name, entry)| (*name, entry.row.state))
+    }
+
+    pub fn answers(&self, name: &ShelfName) -> Option<&Answers> {
+        self.entries.get(name).map(|entry| &entry.answers)
     }
 
     /// Gives how many mates have declined the record.
     pub fn decline(&mut self, name: &ShelfName, mate: TowerId) -> usize {
-        self.entries.get_mut(name).map_or(0, |entry| {
-            entry.declined_by.insert(mate);
-            entry.declined_by.len()
-        })
+        self.entries.get_mut(name).map_or(0, |entry| entry.answers.decline(mate))
     }
 
+    /// With its first holder, a published record is offered anew, and its wait for a witness begins.
     pub fn note_holder(&mut self, name: &ShelfName, mate: TowerId) {
-        self.entries.entry(*name).and_modify(|entry| _ = entry.held_by.insert(mate));
+        if let Some(entry) = self.entries.get_mut(name)
+            && entry.answers.note_holder(mate)
+            && let Some(place @ (Line::Published, _)) = &mut entry.place
+        {
+            self.lines.remove(place);
+            place.1 = self.next_number;
+            self.lines.insert(*place, *name);
+            self.next_number += 1;
+        }
     }
 
-    pub fn has_holder_beside(&self, name: &ShelfName, mate: TowerId) -> bool {
-        self.entries.get(name).is_some_and(|entry| entry.held_by.iter().any(|&it| it != mate))
-    }
-
-    pub fn note_missed(&mut self, name: &ShelfName, mate: TowerId) {
-        self.entries.entry(*name).and_modify(|entry| _ = entry.missed_by.insert(mate));
-    }
-
-    pub fn missed_beside(&self, name: &ShelfName, mate: TowerId) -> usize {
-        let mates = self.entries.get(name).into_iter().flat_map(|entry| &entry.missed_by);
-        mates.filter(|&&it| it != mate).count()
+    pub fn note_missed(&mut self, name: &ShelfName, mate: TowerId, was_bare: bool) {
+        self.entries.entry(*name).and_modify(|entry| entry.answers.note_missed(mate, was_bare));
     }
 
     /// The record's line, and its number there.
@@ -155,7 +151,13 @@ impl Keyless {
         self.entries.range(name(0)..=name(u8::MAX)).map(|(name, _)| *name).collect()
     }
 
-    fn insert(&mut self, name: ShelfName, row: Row, mark: u64, funding: Funding) {
+    fn insert(
+        &mut self,
+        name: ShelfName,
+        (row, answers): (Row, Answers),
+        mark: u64,
+        funding: Funding,
+    ) {
         let published = name.slot(row.state).and_then(|it| funding.published(it));
         let line = match funding {
             Funding::Unspent => Some(Line::Unspent),
@@ -165,9 +167,7 @@ impl Keyless {
         self.next_number += 1;
         self.lines.extend(place.map(|place| (place, name)));
         *self.counts.entry(row.sender).or_default() += 1;
-        let (declined_by, held_by, missed_by) = Default::default();
-        self.entries
-            .insert(name, Entry { row, place, published, mark, declined_by, held_by, missed_by });
+        self.entries.insert(name, Entry { row, place, published, mark, answers });
     }
 
     fn remove(&mut self, name: &ShelfName) -> Option<Entry> {
@@ -186,7 +186,7 @@ impl<S: Store> Archive<S> {
         });
         for (name, row) in rows.collect::<Result<Vec<(ShelfName, Row)>>>()? {
             let funding = self.funding(name.tag)?;
-            self.keyless.insert(name, row, 0, funding);
+            self.keyless.insert(name, (row, Answers::default()), 0, funding);
         }
         Ok(())
     }
@@ -207,14 +207,15 @@ impl<S: Store> Archive<S> {
         let names = self.keyless.names_of(tag);
         let funding = if names.is_empty() { return Ok(()) } else { self.funding(tag)? };
         for name in names {
-            let Entry { row, mark, .. } = self.keyless.remove(&name).expect("it was just listed");
-            self.keyless.insert(name, row, mark, funding);
+            let Entry { row, mark, answers, .. } =
+                self.keyless.remove(&name).expect("it was just listed");
+            self.keyless.insert(name, (row, answers.into_holders()), mark, funding);
         }
         Ok(())
     }
 
     /// For a run with a gated claim record, whose penalty records have been filed. Any two records
-    /// of one state take the same locks, so the first stays.
+    /// of one state take the same locks, so the first stays. `ticket` is the one that its stamp names.
     pub fn file_keyless(
         &mut self,
         name: &ShelfName,
@@ -232,19 +233,26 @@ impl<S: Store> Archive<S> {
             return Ok(Filed::Needless);
         }
         let (run, sender) = (codec::encode(run), (ticket.relay, is_vouched));
-        let row = Row { state, sender, bytes: OVERHEAD_BYTES + run.len() as u64 };
         let old = self.shelf(name)?;
+        let second_ticket =
+            old.filter(|it| it.relay != ticket.relay).map(|_| codec::encode(ticket));
+        let bytes = run.len() + second_ticket.as_ref().map_or(0, Vec::len);
+        let row = Row { state, sender, bytes: OVERHEAD_BYTES + bytes as u64 };
         let mut new = old.unwrap_or_else(|| self.blank_shelf(name, ticket.relay));
         new.bytes += row.bytes;
         new.bytes -= self.keyless.entries.get(name).map_or(0, |entry| entry.row.bytes);
         let has_place = self.keyless.counts.get(&sender).is_none_or(|&it| it < MAX_RECORDS);
         let room = match room {
-            Room::Quotas if !has_place => return Ok(Filed::Full),
+            Room::Quotas | Room::Copy if !has_place => return Ok(Filed::Full),
             Room::Upload(_) if !has_place => Room::Upload(Reach::Nothing),
             room => room,
         };
         if !self.take_shelf_room(name, (old.as_ref(), &new), room)? {
             return Ok(Filed::Full);
+        }
+        self.forget_second_ticket(name, &new);
+        if let Some(ticket) = second_ticket {
+            self.staged.put(keys::keyless_ticket(new.id), ticket);
         }
         self.staged.put(keys::keyless(name), codec::encode(&row));
         self.staged.put(keys::keyless_run(new.id), run);
@@ -252,7 +260,7 @@ impl<S: Store> Archive<S> {
         self.totals.records_added += 1;
         let funding = self.funding(name.tag)?;
         self.keyless.remove(name);
-        self.keyless.insert(*name, row, self.mark(), funding);
+        self.keyless.insert(*name, (row, Answers::default()), self.mark(), funding);
         Ok(Filed::Stored)
     }
 
@@ -267,20 +275,32 @@ impl<S: Store> Archive<S> {
         Ok(self.keyless.state(name) == Some(state) || self.has_claim(name, state)?)
     }
 
-    /// For a shelf that has such a record. The run is as the phone sent it.
+    /// For a shelf that has such a record. The ticket and the run are as the phone sent them.
     pub fn keyless_run(&self, name: &ShelfName) -> Result<(Ticket, Run)> {
         let missing = || StoreError::Damaged("a claim record is missing".into());
         let shelf = self.shelf(name)?.ok_or_else(missing)?;
         let row = self.staged.get(&keys::keyless_run(shelf.id))?.ok_or_else(missing)?;
-        Ok((self.ticket(&shelf)?, codec::decode(&row)?))
+        let ticket = match self.staged.get(&keys::keyless_ticket(shelf.id))? {
+            Some(second) => codec::decode(&second)?,
+            None => self.ticket(&shelf)?,
+        };
+        Ok((ticket, codec::decode(&row)?))
+    }
+
+    /// Before the shelf's record goes.
+    fn forget_second_ticket(&mut self, name: &ShelfName, shelf: &Shelf) {
+        if self.keyless.entries.get(name).is_some_and(|it| it.row.sender.0 != shelf.relay) {
+            self.staged.delete(keys::keyless_ticket(shelf.id));
+        }
     }
 
     /// Deletes the shelf's record, if it has one for a state up to `last`.
     pub fn drop_keyless(&mut self, name: &ShelfName, last: StateNumber) -> Result<()> {
         if self.keyless.state(name).is_some_and(|state| state <= last)
             && let Some(old) = self.shelf(name)?
-            && let Some(entry) = self.keyless.remove(name)
         {
+            self.forget_second_ticket(name, &old);
+            let entry = self.keyless.remove(name).expect("it has a state");
             self.staged.delete(keys::keyless(name));
             self.staged.delete(keys::keyless_run(old.id));
             let mut new = old;

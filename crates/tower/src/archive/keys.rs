@@ -34,7 +34,7 @@ const PENALTY: u8 = BULK_PREFIX;
 const CLAIM: u8 = b'C';
 /// A shelf's key → what is kept in memory of its claim record that has no key yet.
 const KEYLESS: u8 = b'G';
-/// Shelf id → the `Run` with that record.
+/// Shelf id, 0 → the `Run` with that record. Shelf id, 1 → its `Ticket`, if that is not the shelf's.
 const KEYLESS_RUN: u8 = b'I';
 // A few rows from before 0.7.0 may be left under b'L'. Nothing reads them.
 /// A diary's key → `Diary`.
@@ -178,6 +178,10 @@ pub(super) fn keyless_name(key: &[u8]) -> Result<ShelfName> {
 
 pub(super) fn keyless_run(shelf_id: u64) -> Vec<u8> {
     place(KEYLESS_RUN, shelf_id, 0)
+}
+
+pub(super) fn keyless_ticket(shelf_id: u64) -> Vec<u8> {
+    place(KEYLESS_RUN, shelf_id, 1)
 }
 
 pub(super) fn ticket(shelf_id: u64) -> Vec<u8> {

@@ -1,5 +1,6 @@
 //! All that a tower keeps: records, on a shelf for each tag and writer, and spent tags.
 
+mod answers;
 mod checks;
 mod closings;
 mod copies;
@@ -8,6 +9,7 @@ mod diaries;
 mod editions;
 mod grants;
 mod growth;
+mod intake;
 mod keyless;
 pub(crate) mod keys;
 mod nameless;
@@ -21,6 +23,7 @@ mod unstamped;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+pub(crate) use answers::Answers;
 use checks::Checks;
 pub(crate) use closings::{Closing, Spent};
 pub use copies::Copies;
@@ -30,6 +33,7 @@ pub use diaries::Contents;
 pub(crate) use diaries::{Carrier, Origin};
 pub(crate) use grants::Granted;
 use growth::Growth;
+pub(crate) use intake::Intake;
 use keyless::Keyless;
 pub(crate) use keyless::{Funding, Line};
 use quick_cache::unsync::Cache;
@@ -49,7 +53,12 @@ use tallyfern_wire::{Height, RelayId, Tag, TowerId};
 use crate::store::{Result, Staged, Store, Writes};
 
 /// It must rise with each new kind of record, as an older tower takes one for no breach.
-const TOTALS: Format = Format::new(&[(3, Layout::Of062), (4, Layout::Of080), (5, Layout::Current)]);
+const TOTALS: Format = Format::new(&[
+    (3, Layout::Of062),
+    (4, Layout::Of080),
+    (5, Layout::Of090),
+    (6, Layout::Current),
+]);
 /// The field that version 2 added to the totals, empty.
 const ADDED_SINCE_VERSION_1: [u8; 1] = [0];
 /// Twice a tower's share of two million phones.
@@ -97,9 +106,8 @@ pub(crate) struct Totals {
     /// The first tip of this store, or of the oldest that it has been filled from.
     #[serde(with = "upgrade::added")]
     pub records_since: Height,
-    /// It takes no further claim record from a mate, so its heirs can have all for good.
     #[serde(with = "upgrade::added")]
-    pub is_sealed: bool,
+    pub intake: Intake,
     #[serde(with = "upgrade::added")]
     growth: Growth,
     /// The last block that it has not read, if it began near the tip.
@@ -120,7 +128,7 @@ impl Totals {
             diary_bytes: BTreeMap::new(),
             was_refilled: false,
             records_since: Height::MAX,
-            is_sealed: false,
+            intake: Intake::All,
             growth: Growth::default(),
             start: None,
         }
@@ -172,7 +180,7 @@ pub(crate) struct Archive<S> {
     spent: Cache<Tag, Option<Spent>>,
     checks: Checks,
     pub keyless: Keyless,
-    /// The mark at which every key that a mate has been promised is on disk, and the seal.
+    /// The mark at which every key that a mate has been promised is on disk, and the intake.
     pub keys_mark: u64,
     /// Shelves that have gained records since the owner last took this list.
     pub grown: Vec<ShelfName>,
@@ -236,13 +244,6 @@ impl<S: Store> Archive<S> {
     pub fn note_refilled(&mut self) {
         if !std::mem::replace(&mut self.totals.was_refilled, true) {
             self.stage_totals();
-        }
-    }
-
-    pub fn seal(&mut self) {
-        if !std::mem::replace(&mut self.totals.is_sealed, true) {
-            self.stage_totals();
-            self.keys_mark = self.mark();
         }
     }
 

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tallyfern_net::{ConnectionId, LinkId};
-use tallyfern_wire::groups::GroupStatus;
 use tallyfern_wire::{TowerId, codec, frame};
 
 use super::memo::Memo;
@@ -13,7 +12,7 @@ use super::puller::Puller;
 use super::taking::take_offer;
 use super::witnesses::Witnesses;
 use super::{FromMate, Supplier, ToMate};
-use crate::archive::{Archive, DiskState, ShelfName};
+use crate::archive::{Archive, DiskState, Intake, ShelfName};
 use crate::io::Output;
 use crate::settings::{Role, Settings};
 use crate::store::{Result, Store};
@@ -45,12 +44,9 @@ pub(crate) struct Mates {
 impl Mates {
     pub fn new(settings: &Settings) -> Self {
         let (directory, mates) = (&settings.directory, settings.mates().map(|mate| mate.id));
-        let retires = directory.group_status(settings.group()) >= GroupStatus::Retiring;
-        Self {
-            witnesses: Witnesses::new(directory, settings.group(), retires),
-            parting: retires.then(|| Parting::new(directory, mates)),
-            ..Self::default()
-        }
+        let witnesses = Witnesses::new(settings);
+        let parting = witnesses.is_retiring().then(|| Parting::new(directory, mates));
+        Self { witnesses, parting, ..Self::default() }
     }
 
     pub fn name_link(&mut self, link: LinkId, mate: TowerId) {
@@ -123,10 +119,8 @@ impl Mates {
             if self.held_back.iter().filter(|it| it.1 == from).count() > MAX_UNANSWERED {
                 return Ok(false);
             }
-            if let (ToMate::NoMoreOffers, Some(parting), Some(mate)) =
-                (&request, &mut self.parting, supplier.mate())
-            {
-                parting.note_last_offer(mate);
+            if let Some((parting, mate)) = self.parting.as_mut().zip(supplier.mate()) {
+                parting.hear(mate, &request);
             }
             let (directory, link_keys) = (&*settings.directory, &settings.link_keys);
             let answer = supplier.answer(archive, now_ms, request, |archive, offer| {
@@ -145,7 +139,8 @@ impl Mates {
                     let suppliers = self.suppliers.values_mut().filter(|it| it.mate() == mate);
                     suppliers.for_each(|it| it.arrears_mut().settle(name, offered_ms));
                 };
-                return offerer.hear(archive, (now_ms, mates), replies, settle).map(|()| true);
+                let own = (now_ms, mates, &self.witnesses);
+                return offerer.hear(archive, own, replies, settle).map(|()| true);
             }
             puller.hear(archive, &settings.directory, now_ms, answer)?;
             match (puller.is_heir(), puller.is_refilled()) {
@@ -190,11 +185,11 @@ impl Mates {
         &mut self,
         settings: &Settings,
         archive: &Archive<S>,
-        now_ms: u64,
+        (now_ms, is_following): (u64, bool),
         outputs: &mut Vec<Output>,
     ) -> Result<bool> {
         let ripe = self.ripeness.update(now_ms, STANDING_MS, archive.keyless.next_number());
-        self.witnesses.follow(archive, now_ms);
+        self.witnesses.follow(archive, now_ms, is_following);
         let before = outputs.len();
         for (&connection, offerer) in &mut self.offerers {
             let own = (&settings.link_keys, &self.witnesses, &mut self.memo);
@@ -211,14 +206,22 @@ impl Mates {
         now_ms: u64,
         outputs: &mut Vec<Output>,
     ) {
-        let Some(parting) = self.parting.as_mut().filter(|_| !archive.keyless.awaits_keys()) else {
-            return;
-        };
-        for (&connection, offerer) in &mut self.offerers {
-            outputs.extend(offerer.end().map(|it| Output::Send(connection, codec::encode(&it))));
+        let Some(parting) = &mut self.parting else { return };
+        let linked = self.suppliers.values().filter_map(Supplier::mate).collect();
+        self.witnesses.set_gone(parting.follow(now_ms, &linked));
+        let has_finished = !archive.keyless.awaits_keys();
+        while has_finished
+            && archive.totals.intake != Intake::Sealed
+            && parting.have_all_finished(archive.totals.intake)
+        {
+            archive.narrow_intake();
         }
-        if parting.follow(now_ms, &self.suppliers.values().filter_map(Supplier::mate).collect()) {
-            archive.seal();
+        // After a crash it must not be two steps behind a mate that has heard it.
+        if archive.is_durable(archive.keys_mark) {
+            let steps = archive.totals.intake.step() + usize::from(has_finished);
+            for (&connection, offerer) in &mut self.offerers {
+                outputs.extend(offerer.tell_steps(steps).map(|it| Output::Send(connection, it)));
+            }
         }
     }
 }

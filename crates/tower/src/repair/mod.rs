@@ -43,8 +43,11 @@ pub enum ToMate {
     ListAgain,
     FetchDiaries(Vec<(DiaryName, Wanted)>),
     Offer(Vec<Offer>),
-    /// From a retiring tower, which will need no further key. It has no answer.
+    /// From a retiring tower, which has finished its first step. It has no answer.
     NoMoreOffers,
+    /// Likewise for the second and the third. They go wrapped.
+    NoMoreShares,
+    NoMoreKeys,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::envelope::Share;
+use tallyfern_wire::frame::Frames;
 use tallyfern_wire::gate::{Binding, GatedClaim};
 use tallyfern_wire::secrets::LinkKeys;
 use tallyfern_wire::stamp::{Claim, Run};
@@ -16,9 +17,10 @@ use tallyfern_wire::tower::Ticket;
 use tallyfern_wire::{StateNumber, TowerId};
 
 use super::memo::Memo;
+use super::parting::LAST_WORDS;
 use super::witnesses::Witnesses;
 use super::{PAGE_BYTES, ToMate};
-use crate::archive::{Archive, Filed, Line, Room, ShelfName};
+use crate::archive::{Answers, Archive, Filed, Line, Room, ShelfName};
 use crate::store::{Result, Store};
 
 /// A usual payment's state is revoked sooner, and its record is never offered.
@@ -83,7 +85,8 @@ pub(crate) struct Offerer {
     passes: [Pass; 2],
     /// Each with its line, and when it left.
     unanswered: VecDeque<(Line, u64, Vec<Offered>)>,
-    has_ended: bool,
+    /// How many steps of a retirement the mate has been told of.
+    told_steps: usize,
 }
 
 struct Offered {
@@ -106,7 +109,7 @@ impl Pass {
 
 impl Offerer {
     pub fn new(mate: TowerId) -> Self {
-        Self { mate, passes: Default::default(), unanswered: VecDeque::new(), has_ended: false }
+        Self { mate, passes: Default::default(), unanswered: VecDeque::new(), told_steps: 0 }
     }
 
     pub fn mate(&self) -> TowerId {
@@ -118,9 +121,18 @@ impl Offerer {
         self.passes = Default::default();
     }
 
-    /// Gives the last word, once for each link.
-    pub fn end(&mut self) -> Option<ToMate> {
-        (!std::mem::replace(&mut self.has_ended, true)).then_some(ToMate::NoMoreOffers)
+    /// Gives a frame for each finished step that this link has not carried yet.
+    pub fn tell_steps(&mut self, finished: usize) -> impl Iterator<Item = Vec<u8>> + use<> {
+        let mut frames = Frames::default();
+        for word in LAST_WORDS.iter().take(finished).skip(self.told_steps) {
+            match word {
+                ToMate::NoMoreOffers => frames.push(word),
+                _ => frames.push_wrapped(word),
+            }
+            frames.end_frame();
+        }
+        self.told_steps = self.told_steps.max(finished);
+        frames.take()
     }
 
     /// Records of open channels are due if their numbers are below `ripe`.
@@ -156,8 +168,8 @@ impl Offerer {
                 else {
                     continue;
                 };
-                let is_bare = claim.is_marked()
-                    && !witnesses.allow(archive, (&name, claim.term()), self.mate);
+                let record = (&name, claim.term(), matches!(run.claim, Claim::Opened(..)));
+                let is_bare = claim.is_marked() && !witnesses.allow(archive, record, self.mate);
                 if is_bare {
                     (run, shares) = (with_key(run, None), Vec::new());
                 }
@@ -182,7 +194,7 @@ impl Offerer {
     pub fn hear<S: Store>(
         &mut self,
         archive: &mut Archive<S>,
-        (now_ms, mates): (u64, usize),
+        (now_ms, mates, witnesses): (u64, usize, &Witnesses),
         replies: Vec<Reply>,
         mut on_settled: impl FnMut(&ShelfName, u64),
     ) -> Result<()> {
@@ -209,18 +221,22 @@ impl Offerer {
                 }
                 Reply::Held => {
                     archive.keyless.note_holder(&name, self.mate);
-                    let has_more = is_bare && archive.keyless.has_holder_beside(&name, self.mate);
+                    let has_witness = |it: &Answers| it.has_holder_beside(self.mate);
+                    let has_more =
+                        is_bare && archive.keyless.answers(&name).is_some_and(has_witness);
                     pass.repeat_by(if has_more { now_ms } else { retry_ms });
                     false
                 }
                 Reply::Missed => {
-                    archive.keyless.note_missed(&name, self.mate);
+                    archive.keyless.note_missed(&name, self.mate, is_bare);
                     pass.repeat_by(retry_ms);
                     false
                 }
                 Reply::Never => true,
             };
-            if is_declined && archive.keyless.decline(&name, self.mate) >= mates {
+            if is_declined && archive.keyless.decline(&name, self.mate) >= mates
+                || archive.keyless.answers(&name).is_some_and(|it| witnesses.is_hopeless(it))
+            {
                 archive.drop_keyless(&name, state)?;
             }
         }

@@ -6,7 +6,7 @@ use tallyfern_wire::{Height, StateNumber, TowerId};
 use super::diaries::{self, DiarySupplier};
 use super::grown::Grown;
 use super::{Arrears, FromMate, MAX_OFFERS, MAX_SHELVES, Offer, PAGE_BYTES, Reply, ToMate};
-use crate::archive::{Archive, ShelfName};
+use crate::archive::{Archive, Intake, ShelfName};
 use crate::store::{Result, Store};
 
 /// Everything is listed again this often, for a mate that had no room the last time.
@@ -87,7 +87,7 @@ impl Supplier {
         mut take_offer: impl FnMut(&mut Archive<S>, (Offer, TowerId)) -> Result<Reply>,
     ) -> Result<Option<FromMate>> {
         let answer = match request {
-            ToMate::NoMoreOffers => return Ok(None),
+            ToMate::NoMoreOffers | ToMate::NoMoreShares | ToMate::NoMoreKeys => return Ok(None),
             ToMate::Offer(offers) => {
                 let offers =
                     offers.into_iter().take(MAX_OFFERS).filter_map(|it| Some((it, self.mate?)));
@@ -140,7 +140,8 @@ impl Supplier {
             more |= shelves.len() == MAX_SHELVES;
         }
         // An heir cannot open this group's claim records, so it has all only once no key can come.
-        more |= self.is_for_heir() && (!archive.totals.is_sealed || archive.keyless.awaits_keys());
+        let is_final = archive.totals.intake == Intake::Sealed && !archive.keyless.awaits_keys();
+        more |= self.is_for_heir() && !is_final;
         more |= self.arrears.are_left(archive)?;
         let (more, since) = (more || self.diaries.has_backlog(), archive.totals.records_since);
         Ok(FromMate::Listing { shelves, more, since })

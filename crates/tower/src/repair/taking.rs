@@ -11,7 +11,7 @@ use tallyfern_wire::tower::Ticket;
 use super::memo::Memo;
 use super::offers::{Offer, Reply, own_shares, with_key};
 use super::witnesses::Witnesses;
-use crate::archive::{Archive, Bearer, Filed, Funding, Room};
+use crate::archive::{Archive, Bearer, Filed, Funding, Intake, Room};
 use crate::store::{Result, Store};
 
 /// What comes with a record. A tower passes on the next of these, which its mates take for longer.
@@ -29,8 +29,9 @@ struct Genuine {
     slot: Slot,
     term: Term,
     gift: Gift,
-    /// It is marked, and mates would take it from this tower.
-    can_be_witnessed: bool,
+    is_marked: bool,
+    /// The one that its stamp names.
+    ticket: Ticket,
 }
 
 fn examine(
@@ -49,10 +50,11 @@ fn examine(
         _ => return None,
     };
     let slot = name.slot(run.claim.record()?.state)?;
-    let has_own_ticket = memo.is_stamped_by(run, &slot.stamp_key, ticket);
     // A restored wallet may have been given another relay's ticket, which a mate with no shelf took.
-    (has_own_ticket || memo.is_stamped_by(run, &slot.stamp_key, given)).then_some(())?;
-    Some(Genuine { slot, term: claim.term(), gift, can_be_witnessed: is_marked && has_own_ticket })
+    let is_alike = |it: &&Ticket| (it.tag, it.uploader) == (ticket.tag, ticket.uploader);
+    let mut tickets = [ticket, given].into_iter().filter(is_alike);
+    let ticket = *tickets.find(|it| memo.is_stamped_by(run, &slot.stamp_key, it))?;
+    Some(Genuine { slot, term: claim.term(), gift, is_marked, ticket })
 }
 
 /// The offerer may collude with the relay. So a tower gives the key only if it is sure to have the
@@ -63,7 +65,7 @@ pub(crate) fn take_offer<S: Store>(
     (is_following, witnesses): (bool, &Witnesses),
     (offer, mate): (Offer, TowerId),
 ) -> Result<Reply> {
-    let Some(ticket) = archive.ticket_for(directory, &offer.name, &offer.ticket)? else {
+    let Some(on_shelf) = archive.ticket_for(directory, &offer.name, &offer.ticket)? else {
         // This tower's directory may be the older.
         return Ok(Reply::NotNow);
     };
@@ -73,46 +75,50 @@ pub(crate) fn take_offer<S: Store>(
     if !is_buried && archive.is_revoked(&offer.name, state)? {
         return Ok(Reply::Never);
     }
-    let Some(Genuine { slot, term, gift, can_be_witnessed }) =
-        examine((link_keys, memo), &ticket, &offer)
+    let Some(Genuine { slot, term, gift, is_marked, ticket }) =
+        examine((link_keys, memo), &on_shelf, &offer)
     else {
         return Ok(Reply::Never);
     };
+    // It goes on with the record, and no stamp covers its signature.
+    if ticket != on_shelf && !ticket.is_valid(directory) {
+        return Ok(Reply::NotNow);
+    }
     let key = match gift {
         Gift::Nothing => None,
         Gift::Share(key) | Gift::Key(key) => Some(key),
     };
     let (name, run) = (offer.name, with_key(offer.run, key));
     if is_buried {
-        return Ok(if can_be_witnessed { Reply::Missed } else { Reply::Never });
+        return Ok(if is_marked { Reply::Missed } else { Reply::Never });
     }
     let (funding, tip) = (archive.funding(name.tag)?, archive.totals.cursor.height);
     let published = funding.published(slot);
-    let takes_bare = can_be_witnessed && witnesses.can_be_one();
-    let is_in_time = published.is_none_or(|published| match gift {
-        Gift::Nothing => term.admits_bare_offer(published, tip),
-        Gift::Share(_) => term.admits_offer(published, tip),
-        Gift::Key(_) => term.admits_key(published, tip),
-    });
+    let (last_step, admits): (_, fn(_, _, _) -> _) = match gift {
+        Gift::Nothing => (Intake::All, Term::admits_bare_offer),
+        Gift::Share(_) => (Intake::SharesAndKeys, Term::admits_offer),
+        Gift::Key(_) => (Intake::Keys, Term::admits_key),
+    };
+    let is_in_time = archive.totals.intake.step() <= last_step.step()
+        && published.is_none_or(|published| admits(term, published, tip));
     let (bearer, room) = match published {
         // Its penalty records came with it.
         _ if archive.holds_claim(&name, slot.state)? => (None, Room::Any),
-        _ if archive.totals.is_sealed => return Ok(Reply::Never),
-        _ if can_be_witnessed && !is_in_time => return Ok(Reply::Missed),
-        _ if !is_following || (key.is_none() && !takes_bare) => return Ok(Reply::NotNow),
+        _ if !is_in_time => return Ok(if is_marked { Reply::Missed } else { Reply::Never }),
+        _ if !is_following => return Ok(Reply::NotNow),
         // The relay can fill its own quota, and a close makes room for only one run.
-        Some(_) if is_in_time => (Some(Bearer::LateClaimant), Room::Any),
-        Some(_) => return Ok(Reply::Never),
-        None if funding == Funding::Unspent => (Some(Bearer::Copier), Room::Quotas),
-        None => return Ok(Reply::NotNow),
+        Some(_) => (Some(Bearer::LateClaimant), Room::Any),
+        None if funding != Funding::Unspent => return Ok(Reply::NotNow),
+        // A group may retire because it is full.
+        None if witnesses.is_retiring() => (Some(Bearer::Copier), Room::Copy),
+        None => (Some(Bearer::Copier), Room::Quotas),
     };
     let waiting = archive.keyless.state(&name);
     // A later state's record leaves it no place to wait in.
     let needs_witness = matches!(gift, Gift::Share(_))
-        && can_be_witnessed
-        && witnesses.can_be_one()
+        && is_marked
         && waiting <= Some(slot.state)
-        && !(waiting == Some(slot.state) && witnesses.allow(archive, (&name, term), mate));
+        && !(waiting == Some(slot.state) && witnesses.allow(archive, (&name, term, false), mate));
     let shown = key.filter(|_| !needs_witness);
     let filed = bearer.map(|it| archive.file_penalties(&name, &ticket, &run, it)).transpose()?;
     let filed = match filed.filter(|&it| it > Filed::Stored) {

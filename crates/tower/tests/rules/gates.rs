@@ -33,7 +33,7 @@ fn with_colluder(quotas: Quotas) -> (Rig, Channel) {
     (rig, channel)
 }
 
-fn ask_as_colluder(rig: &mut Rig, tower: usize, request: &ToMate) -> Option<FromMate> {
+pub fn ask_as_colluder(rig: &mut Rig, tower: usize, request: &ToMate) -> Option<FromMate> {
     rig.accept(tower, COLLUDER, seed("tower", 0).link_key().public());
     let bytes = codec::encode(request);
     rig.tell(tower, Input::Link(Event::Frame { connection: COLLUDER, bytes }));
@@ -49,12 +49,12 @@ fn offer_by(writer: &Uploader, channel: &Channel) -> ToMate {
     ToMate::Offer(vec![Offer { name, ticket: writer.ticket, run: parcel.run, shares: vec![share] }])
 }
 
-fn gives_key(rig: &mut Rig, tower: usize, offer: &ToMate) -> bool {
+pub fn gives_key(rig: &mut Rig, tower: usize, offer: &ToMate) -> bool {
     let answer = ask_as_colluder(rig, tower, offer);
     matches!(answer, Some(FromMate::Replies(it)) if matches!(it[..], [Reply::Key(_)]))
 }
 
-fn is_paid(rig: &mut Rig, channel: &Channel) -> bool {
+pub fn is_paid(rig: &mut Rig, channel: &Channel) -> bool {
     rig.mine(4);
     rig.phone_money(channel) == CLAIMED
 }
@@ -383,9 +383,9 @@ fn inherited(rig: &Rig) -> usize {
 }
 
 /// A third of the claim window.
-const MATES_PATIENCE_MS: u64 = 600_000;
+pub const MATES_PATIENCE_MS: u64 = 600_000;
 
-fn pass_ms(rig: &mut Rig, ms: u64) {
+pub fn pass_ms(rig: &mut Rig, ms: u64) {
     rig.now_ms += ms;
     rig.mine(3);
 }

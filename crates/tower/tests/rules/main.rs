@@ -30,3 +30,4 @@ mod stamps;
 mod surveys;
 mod unused_budgets;
 mod upgrade;
+mod witnesses;
