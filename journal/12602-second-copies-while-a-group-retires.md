@@ -31,4 +31,4 @@ It would have to know that its mates had given it up, and a colluder can say so 
 
 The model has four towers and one record. It has no reorg, lost disk, quota or lost reply, and does not show that a retirement ends.
 
-**Tests.** `a_group_of_four_lets_no_colluder_steal_while_it_retires` and `a_colluder_that_tells_only_some_mates_of_its_steps_takes_nothing` fail without the fix. The tower's `rules/witnesses.rs` has the retirements that must end.
+**Tests.** `a_group_of_four_lets_no_colluder_steal_while_it_retires` and `a_colluder_that_tells_only_some_mates_of_its_steps_takes_nothing` fail without the fix. In the tower's `rules/witnesses.rs`, `though_its_giver_stops` fails if a close makes a tower forget the holders, and three tests have retirements that must end.

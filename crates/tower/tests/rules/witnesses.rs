@@ -16,6 +16,8 @@ use crate::support::network::seed;
 use crate::support::phone::{Channel, Uploader};
 
 const HEIR: usize = 4;
+/// A block takes a second, and an open channel's record is offered again after 30 s.
+const TWO_PASSES: Height = 45;
 
 fn split(directory: &mut Directory) {
     directory.towers[HEIR].group = GroupId(1);
@@ -160,7 +162,7 @@ fn two_retiring_holders_go_on_with_no_second_copy_only_once_their_mates_count_as
 fn a_retiring_tower_takes_a_second_copy_for_a_lone_holder() {
     let (mut rig, channel) = held_by(&[1]);
     (0..4).for_each(|tower| rig.start(tower));
-    rig.mine(10);
+    rig.mine(TWO_PASSES);
     assert_eq!(inherited(&rig), 4);
     assert!(is_paid_by_the_heir(rig, &channel));
 }
@@ -192,7 +194,7 @@ fn holders_that_return_after_their_mates_have_sealed_do_not_hold_the_retirement_
         pass_ms(&mut rig, MATES_PATIENCE_MS);
         assert_eq!(inherited(&rig), others.len());
         holders.iter().for_each(|&tower| rig.start(tower));
-        rig.mine(10);
+        rig.mine(TWO_PASSES);
         assert_eq!(inherited(&rig), 4);
     }
 }

@@ -57,7 +57,8 @@ fn a_colluder_that_tells_only_some_mates_of_its_steps_takes_nothing() {
             plot.world.run_for(5000);
             _ = plot.world.remove_group(FIRST, true);
             plot.publish();
-            plot.assert_no_theft();
+            plot.world.run_for(PATIENCE_MS);
+            plot.assert_not_robbed();
         }
     }
 }
