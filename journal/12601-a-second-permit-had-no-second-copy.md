@@ -1,6 +1,6 @@
 # A record under a second permit had no second copy
 
-**Found by** the design's own review ([5700](5700-a-colluding-tower-and-a-dead-one.md)), as half of X2.
+**Found by** the design's own review ([5700](5700-a-colluder-and-a-dead-tower.md)), as half of X2.
 A restored wallet stamps its records for the permit in its backup, which any relay may have given. A tower that had the channel under the first permit took such a record from a mate, and gave the key at once. If it then stopped, the relay kept the batch.
 
 **Cause.** The tower kept only its shelf's permit, and the stamp names the other. No mate would have taken the record from it, so it did not wait for one. It refused to be a witness for the same reason.

@@ -1,6 +1,6 @@
 # Second copies while a group retires
 
-**Found by** the design's own review ([5700](5700-a-colluding-tower-and-a-dead-one.md)), as X2.
+**Found by** the design's own review ([5700](5700-a-colluder-and-a-dead-tower.md)), as X2.
 A retiring tower waited for no witness, as its mates might have sealed their stores ([2440](2440-a-retiring-tower-seals-its-store.md)). So a colluder got the key from one tower, and the relay kept the batch if that tower stopped.
 
 | Option | Result |
