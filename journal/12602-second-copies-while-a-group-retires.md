@@ -22,6 +22,7 @@ Three smaller rules let a retirement end:
 
 **Upgrade.** The step is stored in place of the flag for the seal, whose two values keep their meaning. So a tower that 0.9.0 has sealed is at the last step, and says so. The two new words between towers go wrapped.
 A tower of 0.9.0 never says them, so its mates wait until it is upgraded or gone.
+On real processes, a group that 0.9.0 had retired and sealed was removed after the upgrade. A second group was then retired and removed in 4 s, and wallets of 0.9.0 paid afterwards.
 
 **Cost.** Two more exchanges before a seal. With two of four towers down, a stalled claim is handed on only after a third of the window, which the seal waited for already.
 If just two towers have a record and the others run but have no room even for copies, the retirement waits for room. It did so before for a record that one tower had.
