@@ -10,6 +10,8 @@
 
 A single payment is recalled by the number on its line. If the key is gone, its invoice has a key that nobody can pay, and only the other terms are compared. A `--name` must fit the one on the line, where any passed.
 
+With no office, a changed number still looks like a changed file, and the repeat is refused. The refusal now names the rows that have no payment under the key.
+
 **Not taken.** Ids that follow from the number would need no office. But the batches of 0.9.0 keep their ids, and a restored wallet that guessed the wrong kind would pay twice. An unsent row does not go to its number's new wallet, as its id stands for the old one.
 
 **Tests.** `market/payrolls.rs`. The scripts of c5 and f5 pass.

@@ -43,6 +43,20 @@ pub(super) fn mark_unknown(
     Ok(())
 }
 
+/// With no office, a number that has changed hands looks like a changed row. So the refusal names the
+/// rows that have no payment under the key, and the firm can see to just those.
+pub(super) fn other_batch(batch: &Batch) -> Refusal {
+    let cause = "this key was used before, for a batch with other payees, amounts or memos";
+    let unpaid = "no payment of it is known under this key. If the row's number has changed hands, look for \
+        it in the history before you pay it in another batch";
+    let judge = |row: &RowReport| match row.status {
+        Status::Unsent | Status::Unknown => (row.row, Err(Refusal::invalid(unpaid))),
+        _ => (row.row, Ok(())),
+    };
+    let named = Refusal::unless_any(batch.rows.iter().map(judge)).err();
+    named.into_iter().fold(Refusal::new(Code::KeyTaken, cause), Refusal::with_rows_of)
+}
+
 /// Refuses a batch with orders that may have been sent, unless the user has allowed each.
 pub(super) fn check(
     (office, phone): (&Office, &Phone),

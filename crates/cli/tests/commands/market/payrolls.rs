@@ -108,3 +108,20 @@ fn a_repeat_after_a_restore_is_known_whoever_has_the_number_now() {
     put("found", 200);
     assert_eq!(market.payments("found").len(), 2);
 }
+
+#[test]
+fn with_no_office_a_changed_number_has_the_repeat_refused_and_its_row_named() {
+    let market = Market::open();
+    let registrar = Registrar::open(&market);
+    let pay = |wallet: &str| {
+        let file = "name,phone,amount (KES)\nBob Kamau,0712345678,12\nTea Stall,523456,3";
+        market.feed(&format!("wallet pay-batch -w {wallet} - --batch w1 --wait 90"), file)
+    };
+    pay("alice").unwrap();
+    restore(&market, "found");
+    let entry = json!({"invoice": market.invoice("found"), "name": "Bob Kamau", "replace": true});
+    registrar.desk.expect(200, "PUT /v1/numbers/0712345678", &entry);
+    let said = pay("found").unwrap_err();
+    assert!(said.contains("Row    2  no payment") && !said.contains("Row    3"), "{said}");
+    assert_eq!(market.payments("found").len(), 2);
+}

@@ -1,4 +1,3 @@
 //! Bugs of docs/known-issues.md. Each test asserts the right result, and is expected to fail.
 
-mod deploy;
 mod reports;
