@@ -9,17 +9,16 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::bells::Bells;
 use crate::jobs::{Jobs, Queue, stopping};
 use crate::outline::Outline;
 use crate::seat::{Seat, SharedPhone};
 use crate::tokens::Bearer;
-use crate::{Office, Refusal};
+use crate::{Key, Office, Refusal};
 
 const READERS: usize = 4;
 /// Each takes megabytes, and a reader for a second.
 const BATCHES_AT_ONCE: usize = 2;
-/// An order expires, and a command changes the office, with no event.
-const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 /// A caller that waits reads for at most one part in this many of its time.
 const READING_SHARE: u32 = 4;
 
@@ -45,7 +44,7 @@ struct Shared {
     readers: Mutex<Vec<(Office, Store)>>,
     permits: Arc<Semaphore>,
     batches: Arc<Semaphore>,
-    last_event: watch::Sender<u64>,
+    bells: Bells,
     outline: watch::Sender<Arc<Outline>>,
 }
 
@@ -60,7 +59,7 @@ impl Desk {
             readers: Mutex::new(readers),
             permits: Arc::new(Semaphore::new(READERS)),
             batches: Arc::new(Semaphore::new(BATCHES_AT_ONCE)),
-            last_event: watch::Sender::new(0),
+            bells: Bells::new(),
             outline: watch::Sender::new(Arc::new(Outline::of(phone.wallet()))),
         };
         Ok((Self(Arc::new(shared)), phones_jobs, clerks_jobs))
@@ -81,8 +80,8 @@ impl Desk {
     }
 
     /// Wakes those who wait, if there is news.
-    pub fn announce(&self, last_event: u64) {
-        self.0.last_event.send_if_modified(|it| std::mem::replace(it, last_event) != last_event);
+    pub fn announce(&self, office: &Office) -> Result<(), Refusal> {
+        self.0.bells.ring(office)
     }
 
     pub fn outline(&self) -> Arc<Outline> {
@@ -141,14 +140,26 @@ impl Desk {
         work: impl Fn(&Office, &Store) -> Result<T, Refusal> + Clone + Send + 'static,
         is_done: impl Fn(&T) -> bool,
     ) -> Result<T, Refusal> {
-        let (deadline, mut news) = (Instant::now() + wait, self.0.last_event.subscribe());
+        self.read_about(None, wait, work, is_done).await
+    }
+
+    /// As [`Self::read_until`]. With an `order`, only its own events count.
+    pub async fn read_about<T: Send + 'static>(
+        &self,
+        order: Option<&Key>,
+        wait: Duration,
+        work: impl Fn(&Office, &Store) -> Result<T, Refusal> + Clone + Send + 'static,
+        is_done: impl Fn(&T) -> bool,
+    ) -> Result<T, Refusal> {
+        let (deadline, mut news) = (Instant::now() + wait, self.0.bells.listen(order));
         loop {
             let started = Instant::now();
             let (found, now) = (self.read(work.clone()).await?, Instant::now());
             if is_done(&found) || now >= deadline {
                 return Ok(found);
             }
-            _ = timeout_at(deadline.min(now + LONGEST_SLEEP), news.changed()).await;
+            _ = timeout_at(deadline.min(now + self.0.bells.longest_sleep(order)), news.changed())
+                .await;
             sleep_until(deadline.min(started + (now - started) * READING_SHARE)).await;
         }
     }

@@ -14,9 +14,8 @@ use crate::borrows::TakeOrderHandler;
 use crate::io::Event;
 use crate::parts::payer::Terms;
 use crate::records::coins::{OVERTAKEN, OwnCoin, Wish, largest};
-use crate::records::life::lengthened;
 use crate::records::orders::{FundsError, MAX_COINS, Order, PayError};
-use crate::records::outgoing::{Expiry, Sealing};
+use crate::records::outgoing::Sealing;
 use crate::records::purchase::Purchase;
 
 impl TakeOrderHandler<'_> {
@@ -35,6 +34,7 @@ impl TakeOrderHandler<'_> {
 
     pub fn withdraw(&mut self, amount: Amount, to: VerifyKey) -> Result<(), FundsError> {
         self.ownership.check_writer()?;
+        (amount > 0).then_some(()).ok_or(FundsError::Amount)?;
         if self.has_only_coins() {
             return self.spend_coins().pay_out(Some(amount), to);
         }
@@ -48,7 +48,7 @@ impl TakeOrderHandler<'_> {
         }
         let spendable =
             spendable + if is_short { OwnCoin::sum(&largest(&self.funds.coins)) } else { 0 };
-        if amount == 0 || needed > spendable {
+        if needed > spendable {
             return Err(FundsError::Funds { needed, spendable });
         }
         self.funds.take_wish(Wish::Withdraw { amount, to });
@@ -94,12 +94,7 @@ impl TakeOrderHandler<'_> {
         let seal = |order: &Order| {
             let ephemeral = self.effects.draw();
             let secret = PaymentSecret::for_payer(&DhKey::new(ephemeral), &order.invoice.payee)?;
-            let expiry = match order.expiry {
-                Expiry::After(life) => {
-                    Expiry::After(lengthened(life, &order.invoice, &self.directory))
-                }
-                fixed => fixed,
-            };
+            let expiry = order.expiry.lengthened_for(&order.invoice, &self.directory);
             Some(Sealing { expiry, ephemeral, secret })
         };
         let sealings: Option<Vec<_>> = orders.iter().map(seal).collect();

@@ -19,8 +19,17 @@ impl CarryToTowersHandler<'_> {
         let due_ms =
             self.context.now_ms + if is_busy { BULLETIN_WAIT_MS.1 } else { BULLETIN_WAIT_MS.0 };
         let due_ms = self.towers.bulletins_mut().on_revoked(tag, page, due_ms);
+        self.towers.bulletins_mut().list(tag, self.context.now_ms);
         if self.effects.is_due(due_ms, Timer::Bulletin(tag)) {
             self.post_bulletin(tag);
+        }
+    }
+
+    /// For a new leader. It gives the links to the towers time to come up.
+    pub fn take_up_bulletins(&mut self) {
+        let due_ms = self.context.now_ms + BULLETIN_WAIT_MS.0;
+        for tag in self.towers.bulletins_mut().take_up(due_ms) {
+            self.effects.is_due(due_ms, Timer::Bulletin(tag));
         }
     }
 

@@ -2,10 +2,10 @@
 
 use tallyfern_wire::payment::Face;
 use tallyfern_wire::purse::MAX_PURSE_NOTES;
-use tallyfern_wire::{Amount, ConnectionId, PaymentHash};
+use tallyfern_wire::{Amount, ConnectionId, PaymentHash, PhoneId};
 
 use crate::borrows::ClaimLettersHandler;
-use crate::parts::mail::{Mail, Upstream};
+use crate::parts::mail::{Mail, Till, Upstream};
 use crate::parts::sessions::Sale;
 use crate::plan::{Size, stake};
 use crate::timing::{RELEASE_OVERDUE_MS, RELEASE_RETRY_MS};
@@ -19,9 +19,15 @@ const CREDITS_IN_SPARE: Amount = 3;
 
 impl ClaimLettersHandler<'_> {
     pub(super) fn tend_sales(&mut self, connection: ConnectionId) {
-        let letters = self.sessions[&connection].letters();
-        let too_large =
-            letters.sales().filter(|it| it.is_accepted() && self.is_too_large(connection, it));
+        let phone = self.sessions[&connection].phone();
+        let has_lost_float = self.mail.floats().has_any_for(phone)
+            && self.mail.floats().has_any_before(self.till_of(phone));
+        has_lost_float.then(|| self.cover_lost_phones_sales(connection));
+        // A phone that had a float has accepted nothing beyond it.
+        let is_refused =
+            |it: &Sale| has_lost_float && it.is_uncovered_guess(self.mail.mailbox(phone));
+        let accepted = self.sessions[&connection].letters().sales().filter(|it| it.is_accepted());
+        let too_large = accepted.filter(|it| !is_refused(it) && self.is_too_large(connection, it));
         for face in Vec::from_iter(too_large.flat_map(Sale::notes).copied()) {
             self.sessions[&connection].letters_mut().take_out_of_sale(&face.hash);
         }
@@ -30,6 +36,19 @@ impl ClaimLettersHandler<'_> {
         let stalled = letters.sales().filter(|it| !letters.is_moving(it, self.context.now_ms));
         let locked = stalled.flat_map(Sale::notes).copied().filter(|&it| letters.is_ready(it));
         Vec::from_iter(locked).into_iter().for_each(|face| self.unlock_note(connection, face));
+    }
+
+    fn till_of(&self, phone: PhoneId) -> Till {
+        (phone, self.members.restores_of(&phone))
+    }
+
+    /// Each takes the lost phone's float whole, or not at all.
+    fn cover_lost_phones_sales(&mut self, connection: ConnectionId) {
+        let (session, now_ms) = (&self.sessions[&connection], self.context.now_ms);
+        let till @ (phone, _) = self.till_of(session.phone());
+        for notes in session.letters().uncovered_guesses(self.mail.mailbox(phone), now_ms) {
+            self.keep_cover().cover_notes(till, &notes, false);
+        }
     }
 
     /// An earlier session's draft had only whole sales, so its notes can go into the greeting's as
@@ -88,8 +107,9 @@ impl ClaimLettersHandler<'_> {
             origin != self.settings.id
                 && (on_trunk > self.settings.most_on_trunk() || stake(on_trunk, 0) > funds)
         };
-        let is_promised = amount <= self.mail.floats().of(session.phone()).largest
-            || on_trunk <= self.mail.grants().of(origin).drawn().largest;
+        let is_promised =
+            self.mail.floats().of_trader(session.phone()).any(|it| amount <= it.largest)
+                || on_trunk <= self.mail.grants().of(origin).drawn().largest;
         let spare = if is_promised { Amount::MAX } else { self.room().spare_for_a_sale() };
         if amount > room {
             return amount > self.settings.max_room || exceeds(spare / TOP_UP_PART);
