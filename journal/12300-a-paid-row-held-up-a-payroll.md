@@ -6,7 +6,7 @@
 
 **Cause.** A row's id follows from its payee's key, which each repeat took from the registrar unless all rows had been sent. A restored line has only a mark of that key. Any fault of any row refused the whole file.
 
-**Fix.** The office keeps each row's number with the payment key that it stood for. A repeat takes its payees from there, and asks the registrar only about rows that it may send. `batches/sending.rs` is the one place that judges a row, and it passes over one that was sent. Only a batch that is not yet recorded is refused for a row. Later, the row gets an obstacle. For a record of 0.9.0 the wallet's lines give the payees.
+**Fix.** The office keeps each row's number with the payment key that it stood for. A repeat takes its payees from there, and asks the registrar only about rows that it may send. `batches/sending.rs` is the one place that judges a row, and it passes over one that was sent. Only a batch that is not yet recorded is refused for a row. Later, the row gets an obstacle. For a record of 0.9.0 the wallet's lines give the payees. An independent test of that showed that an unsent row has no line. If the wallet that now has its number has no such id, the row is known by its name, amount and memo, and gets an obstacle.
 
 A single payment is recalled by the number on its line. If the key is gone, its invoice has a key that nobody can pay, and only the other terms are compared. A `--name` must fit the one on the line, where any passed.
 

@@ -209,21 +209,26 @@ impl KeptRow {
     }
 }
 
+fn first_id(office: &Office, key: &Key, payee: &[u8; 32], rank: u64) -> u64 {
+    let id = office.id("batch", &[key.as_ref(), payee, &rank.to_le_bytes()]);
+    id - id % SENDINGS
+}
+
 /// A payee's rows are told apart by their order of amount, memo and bill.
 fn first_ids(office: &Office, key: &Key, rows: &[Row]) -> Vec<Result<u64, Refusal>> {
     let payee = |row: &Row| row.terms.invoice.payee.payment_key.0;
-    let mut sorted: Vec<_> = rows.iter().enumerate().collect();
+    let mut sorted: Vec<_> =
+        rows.iter().enumerate().filter(|it| it.1.kept_id().is_none()).collect();
     sorted.sort_by_key(|(_, row)| (payee(row), row.purpose()));
-    let mut ids = vec![Ok(0); rows.len()];
+    let mut ids = Vec::from_iter(rows.iter().map(|it| Ok(it.kept_id().unwrap_or(0))));
     for of_payee in sorted.chunk_by(|a, b| payee(a.1) == payee(b.1)) {
         let (mut before, mut bills) = (None::<&Row>, BTreeMap::new());
         for (rank, &(at, row)) in (0_u64..).zip(of_payee) {
             let is_twin = |it: &&Row| it.purpose() == row.purpose();
-            let id = office.id("batch", &[key.as_ref(), &payee(row), &rank.to_le_bytes()]);
             let rival =
                 row.terms.invoice.bill().and_then(|bill| bills.insert(bill.identity(), row.number));
             ids[at] = match (rival, before.replace(row).filter(is_twin)) {
-                (None, None) => Ok(id - id % SENDINGS),
+                (None, None) => Ok(first_id(office, key, &payee(row), rank)),
                 (Some(rival), _) => Err(Refusal::invalid(format!(
                     "row {rival} is for the same order, which can be paid only once"
                 ))),
@@ -273,11 +278,15 @@ pub fn put(
     phone: &mut Phone,
     token: &Token,
     key: &Key,
-    rows: &[Row],
+    mut rows: Vec<Row>,
     wishes: Wishes,
 ) -> Result<Put, Refusal> {
-    let mut kept = check(office, phone, key, rows, wishes.expiry)?;
-    let (id, known) = (kept.id(office, key), office.get::<Kept>(key)?);
+    let known = office.get::<Kept>(key)?;
+    if let Some(known) = &known {
+        rows::know_moved_rows((office, phone.store()), (key, known), &mut rows)?;
+    }
+    let mut kept = check(office, phone, key, &rows, wishes.expiry)?;
+    let id = kept.id(office, key);
     if let Some(known) = &known {
         known.check_is_repeated_by(&kept, wishes)?;
         kept.expiry = known.expiry;

@@ -197,7 +197,7 @@ pub async fn pay(mut online: Online<'_>, text: &str, options: &Options) -> anyho
     let is_pass_fresh = online.renew_pass().await?;
     let wishes = Wishes { expiry, resend, dry_run, is_pass_fresh, in_parts: true };
     let office = Office::open(online.phone.store())?;
-    let put = batches::put(&office, &mut online.phone, &Token::owner(), batch, &rows, wishes);
+    let put = batches::put(&office, &mut online.phone, &Token::owner(), batch, rows, wishes);
     let Put { before, due, mut waiting } = put.inspect_err(list_faults)?;
     if dry_run {
         report(&before, due, true, printer);

@@ -1,13 +1,16 @@
 //! Whom each row of a batch means. A number is tied to a wallet when its batch is first put.
 
-use tallyfern_wallet::phone::{Payees, Store};
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyfern_wallet::LookupError;
+use tallyfern_wallet::phone::{Error, Payees, Store, without_payee};
 use tallyfern_wire::Amount;
 use tallyfern_wire::crypto::DhPublic;
 use tallyfern_wire::number::Number;
 use tallyfern_wire::request::PaymentRequest;
 use tallyfern_wire::sale::Bill;
 
-use super::{Kept, RowReport};
+use super::{Kept, KeptRow, RowReport, SENDINGS, first_id};
 use crate::payments::{Status, Terms};
 use crate::{Key, Office, Refusal};
 
@@ -22,6 +25,8 @@ pub struct Row {
     pub terms: Terms,
     payee_number: Option<Number>,
     check: Check,
+    /// Its first id, if the key that this follows from is not known any more.
+    kept_id: Option<u64>,
 }
 
 /// Whether the registrar vouches for a row's payee. That counts only if the row is to be sent.
@@ -41,7 +46,10 @@ impl Row {
         (to, name): (&str, &str),
         terms: impl FnOnce(PaymentRequest) -> Result<Terms, Refusal>,
     ) -> Result<Self, Refusal> {
-        let request = payees.request(to, None)?;
+        let request = match (payees.request(to, None), payees.nobody()) {
+            (Err(Error::Lookup(LookupError::Unlisted(_))), Some(nobody)) => nobody.clone().into(),
+            (request, _) => request?,
+        };
         let payee_number = Number::is_meant_by(to).then(|| payees.number(to).ok()).flatten();
         let check = match (request.invoice.listing(), payee_number) {
             (Some(_), _) if name.trim().is_empty() => {
@@ -56,7 +64,14 @@ impl Row {
             }
             (None, None) => Check::Passed,
         };
-        Ok(Self { number, name: name.into(), terms: terms(request)?, payee_number, check })
+        Ok(Self {
+            number,
+            name: name.into(),
+            terms: terms(request)?,
+            payee_number,
+            check,
+            kept_id: None,
+        })
     }
 
     /// As [`Refusal::unless_any`]. If any row is faulty, those with another name are listed too.
@@ -77,6 +92,10 @@ impl Row {
             Check::Passed => Ok(()),
             Check::OtherName(cause) | Check::Unvouched(cause) => Err(Refusal::invalid(cause)),
         }
+    }
+
+    pub(super) fn kept_id(&self) -> Option<u64> {
+        self.kept_id
     }
 
     pub(super) fn payee(&self) -> Option<(Number, DhPublic)> {
@@ -121,4 +140,39 @@ fn payee_in_history(
     let line = store.order(id)?;
     let sent = line.as_ref().and_then(|it| it.payment.outgoing());
     Ok(sent.and_then(|it| Some((it.purchase.number?, it.payee?.payment_key))))
+}
+
+/// 0.9.0 kept no payee of a row that is unsent, or whose line is restored. If its number has left
+/// that wallet, the row is known by its name, amount and memo, and is never sent.
+pub(super) fn know_moved_rows(
+    (office, store): (&Office, &Store),
+    (key, known): (&Key, &Kept),
+    rows: &mut [Row],
+) -> Result<(), Refusal> {
+    let ids = BTreeSet::from_iter(known.rows.iter().map(|it| it.first_id));
+    let is_of_090 = known.rows.iter().all(|it| it.payee.is_none());
+    let mut by_terms = BTreeMap::<_, Vec<&KeptRow>>::new();
+    for it in &known.rows {
+        by_terms.entry((it.name.clone(), it.amount.0, it.memo.clone())).or_default().push(it);
+    }
+    let mut ids_by_payee = BTreeMap::new();
+    for row in rows {
+        let Some(payee @ (number, payment_key)) = row.payee() else { continue };
+        let its_ids: &BTreeSet<u64> = ids_by_payee.entry(payment_key.0).or_insert_with(|| {
+            let ranked = (0..).map(|rank| first_id(office, key, &payment_key.0, rank));
+            ranked.take_while(|id| ids.contains(id)).collect()
+        });
+        let terms = (row.name.clone(), row.terms.amount, row.terms.memo.clone());
+        let Some([kept]) = by_terms.get(&terms).map(Vec::as_slice) else { continue };
+        if its_ids.contains(&kept.first_id) || !(is_of_090 || kept.payee == Some(payee)) {
+            continue;
+        }
+        let line = store.last_order(kept.first_id..=kept.first_id + (SENDINGS - 1))?;
+        let sent = line.as_ref().and_then(|it| it.payment.outgoing());
+        if sent.is_none_or(|it| it.purchase.number == Some(number)) {
+            row.terms.invoice = without_payee(row.terms.invoice.payee);
+            (row.check, row.kept_id) = (Check::Unvouched(LEFT.into()), Some(kept.first_id));
+        }
+    }
+    Ok(())
 }

@@ -217,7 +217,7 @@ async fn put_batch(
     let wishes = Wishes { expiry, resend, dry_run, is_pass_fresh, in_parts: false };
     let put = desk.read(move |office, _| {
         let _permit = permit;
-        batches::put(office, seat.phone_mut(), &token, &its_key, &rows, wishes)
+        batches::put(office, seat.phone_mut(), &token, &its_key, rows, wishes)
     });
     let batches::Put { before, due, .. } = put.await?;
     Ok(if dry_run { made(false, before) } else { made(due > 0, batch(&desk, key, wait).await?) })

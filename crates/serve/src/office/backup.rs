@@ -19,8 +19,8 @@ const TAKEN_ENDS: [&str; 4] = ["-wal", "-shm", "-journal", "-stamp"];
 const ANOTHER_OFFICE: &str = "this command did not make it from the present office, so it may be the \
     only copy of a lost one. Put it back, or move it away";
 const LATER_OFFICE: &str = "it has a backup that this office does not descend from, so that may have \
-    what this one lacks. Another machine may have made it since a handover or a restore. Put it back, \
-    or move it away";
+    what this one lacks. Another machine may have made it since a handover or a restore. Stop \
+    the backups of the machine that is no longer in use, and if that is the other, move the file away";
 
 /// Drawn at an office's first backup. An office that is made anew under the same words has another.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -60,7 +60,7 @@ pub fn back_up(store: &Store, copy: &Path) -> Result<(), Refusal> {
     };
     let (first, office) = (earlier()?, Office::open(store)?);
     check(&office, first)?;
-    office.begin_edition()?;
+    office.begin_edition(store.wallet().is_ok_and(|it| it.read_only().is_some()))?;
     let draft = NamedTempFile::new_in(&folder).map_err(|it| unwritten(&it.kind()))?;
     office.check_pages()?;
     let name = draft.path().to_str().ok_or_else(|| unwritten(&"its folder's name is not UTF-8"))?;
@@ -112,10 +112,15 @@ impl Office {
         Ok(is_known.then_some(()).ok_or(LATER_OFFICE))
     }
 
-    fn begin_edition(&self) -> Result<(), Refusal> {
+    /// A read-only wallet's office has nothing new to record. An edition of its own would only keep
+    /// the live office out of that file.
+    fn begin_edition(&self, is_read_only: bool) -> Result<(), Refusal> {
         self.transact(|| {
             if self.get::<Lineage>("")?.is_none() {
                 self.put("", &Lineage(Secret::random().0))?;
+            }
+            if is_read_only {
+                return Ok(());
             }
             let edition = Edition(*Secret::random().0.first_chunk().expect("a secret is longer"));
             self.put(edition.0, &edition)?;

@@ -56,7 +56,7 @@ pub use filtering::{NoSuchStatus, StatusFilter};
 pub use heir::{CodeError, MAX_ESTATE_BYTES, Will};
 pub use ids::{BatchId, USUAL_GRANTS};
 pub use keystore::{FolderKeystore, Keystore};
-pub use numbers::{LOOKUP_WAIT, Payees, names_no_payee};
+pub use numbers::{LOOKUP_WAIT, Payees, names_no_payee, without_payee};
 pub use orders::{Intent, OwnId};
 pub use qr::Qr;
 pub use radio::{Outage, ask_chain};

@@ -28,6 +28,12 @@ pub fn names_no_payee(invoice: &Invoice) -> bool {
     invoice.payee.payment_key == FORGOTTEN_KEY && *invoice == Invoice::unsigned(invoice.payee)
 }
 
+/// Gives an invoice that [`names_no_payee`].
+pub fn without_payee(mut payee: Payee) -> Invoice {
+    payee.payment_key = FORGOTTEN_KEY;
+    Invoice::unsigned(payee)
+}
+
 /// The numbers among some payees' texts, and whom they stand for. It holds no lock on the wallet.
 #[derive(Default)]
 pub struct Payees {
@@ -38,6 +44,8 @@ pub struct Payees {
     known: BTreeMap<Number, Result<Invoice, LookupError>>,
     /// The wallets that an earlier order has meant by these numbers.
     recalled: BTreeMap<Number, Invoice>,
+    /// See [`Self::nobody`].
+    nobody: Option<Invoice>,
     /// The id of the payment that is repeated, and the name under which its payee was found.
     repeated: Option<(u64, Name)>,
     looked_up: BTreeMap<Number, Result<Invoice, LookupError>>,
@@ -85,6 +93,7 @@ impl Payees {
         meant: impl IntoIterator<Item = (Number, DhPublic, bool)>,
     ) -> Result<(), Error> {
         let mut stand_in: Payee = store.account()?.invoice().payee;
+        self.nobody = Some(without_payee(stand_in));
         let mut due = BTreeSet::new();
         for (number, key, is_due) in meant {
             if self.unanswered.contains(&number) {
@@ -95,6 +104,11 @@ impl Payees {
         }
         self.unanswered.retain(|it| due.contains(it) || !self.recalled.contains_key(it));
         Ok(())
+    }
+
+    /// After [`Self::recall`], it can stand for a number that the registrar no longer has.
+    pub fn nobody(&self) -> Option<&Invoice> {
+        self.nobody.as_ref()
     }
 
     /// What has kept the registrar from saying whose that number is, unless it was not asked.

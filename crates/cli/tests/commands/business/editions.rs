@@ -18,7 +18,10 @@ fn a_handed_over_office_replaces_no_later_backup() {
     let backup = shell.path("nightly");
     fs::copy(&backup, shell.wallet_file("new").with_extension("wallet-office")).unwrap();
     shell.ok("wallet token add -w new tuesday --may read");
-    shell.ok("wallet backup-office -w new nightly");
+    // The old machine's job runs first, and must not keep the new one out.
+    ["old", "new"]
+        .iter()
+        .for_each(|it| _ = shell.ok(&format!("wallet backup-office -w {it} nightly")));
 
     let latest = fs::read(&backup).unwrap();
     // However many backups it has made elsewhere.

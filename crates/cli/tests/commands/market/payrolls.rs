@@ -79,6 +79,31 @@ fn rows_outwait_the_days_limit_and_no_changed_number_holds_them_up_after_a_resto
     market.sync_until("carol", |it| it["spendable"] == 1_028_300);
 }
 
+/// An office has no payees of a batch that was given by invoices, just as of one of 0.9.0.
+#[test]
+fn an_unsent_row_whose_payee_was_not_kept_holds_up_no_other() {
+    let market = Market::open();
+    let registrar = Registrar::open(&market);
+    let pay = |wallet: &str, [bob, till, alice]: [&str; 3], wait| {
+        let rows = format!("Bob Kamau,{bob},1\nTea Stall,{till},2\nAlice Atieno,{alice},3");
+        let line = format!("wallet pay-batch -w {wallet} - --batch w1 --wait {wait}");
+        market.feed(&line, &format!("name,phone,amount (KES)\n{rows}")).unwrap_err()
+    };
+    let invoices = ["bob", "carol", "alice"].map(|it| market.invoice(it));
+    market.with_silent(("relay", 2), || _ = pay("alice", invoices.each_ref().map(|it| &**it), 4));
+    market.ok("wallet backup-office -w alice nightly");
+    restore(&market, "found");
+    let office = market.wallet_file("found").with_extension("wallet-office");
+    std::fs::copy(market.path("nightly"), office).unwrap();
+    give_bobs_number_to_carol(&market, &registrar);
+    market.ok("registrar remove 0722000111");
+    for ordered in ["ordered 1 row", "ordered 0 rows"] {
+        let said = pay("found", ["0712345678", "523456", "0722000111"], 90);
+        assert!(said.contains(ordered) && said.contains("2 rows that it cannot send"), "{said}");
+    }
+    market.sync_until("carol", |it| it["spendable"] == 1_000_200);
+}
+
 #[test]
 fn a_repeat_after_a_restore_is_known_whoever_has_the_number_now() {
     let market = Market::open();
