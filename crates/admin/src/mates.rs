@@ -22,10 +22,16 @@ fn misses(mate: &Report, (place, node): (usize, &Report)) -> Option<bool> {
 
 /// A tower needs a link from each mate. A replica's port counts as shut only if no mate reaches it.
 pub(crate) fn mark_unreached(family: &mut [Report]) {
-    for place in 0..family.len() {
-        let node = &family[place];
-        let words = Vec::from_iter(family.iter().filter_map(|mate| misses(mate, (place, node))));
-        let is_reached = node.replica().is_some() && words.contains(&false);
-        family[place].is_unreached = words.contains(&true) && !is_reached;
-    }
+    let places = || 0..family.len();
+    let word = |mate: usize, node: usize| misses(&family[mate], (node, &family[node]));
+    let missed_by = |node| places().filter(|&mate| word(mate, node) == Some(true)).count();
+    let breaks = |it| missed_by(it) + places().filter(|&node| word(it, node) == Some(true)).count();
+    // One that has hung misses all its mates, and they miss only that one.
+    let is_worse = |mate, node| missed_by(mate) > 0 && breaks(mate) > breaks(node);
+    let marks = Vec::from_iter(places().map(|node| {
+        let mates = places().filter(|&mate| !is_worse(mate, node));
+        let words = Vec::from_iter(mates.filter_map(|mate| word(mate, node)));
+        words.contains(&true) && !(family[node].replica().is_some() && words.contains(&false))
+    }));
+    family.iter_mut().zip(marks).for_each(|(report, mark)| report.is_unreached = mark);
 }

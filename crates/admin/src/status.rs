@@ -264,6 +264,9 @@ pub struct LeaderStatus {
     /// The same for the last minute or so.
     #[serde(default)]
     pub recent_traffic: Traffic,
+    /// How often this replica has begun to lead in the last minute.
+    #[serde(default)]
+    pub recent_terms: usize,
     /// `None` where the system does not tell.
     #[serde(default)]
     pub load: Option<Load>,

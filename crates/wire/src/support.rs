@@ -12,7 +12,7 @@ use unicode_normalization::UnicodeNormalization;
 
 use crate::crypto::{DhKey, DhPublic};
 use crate::text::{ascii_digit, visible};
-use crate::{PhoneId, RelayId};
+use crate::{PhoneId, Reference, RelayId};
 
 const DIGITS: usize = 16;
 const RELAYS: u16 = 100;
@@ -58,6 +58,8 @@ pub enum NotASupportCode {
     Shape,
     #[error("a digit of this code is wrong. Have it read out again")]
     Check,
+    #[error("this is a payment's reference. `tallyfern payment {0}` tells where that payment is")]
+    Reference(Reference),
 }
 
 impl SupportCode {
@@ -151,7 +153,7 @@ impl FromStr for SupportCode {
         let runs = words.split(Option::is_none);
         let runs = runs.map(|run| String::from_iter(run.iter().flatten().map(String::as_str)));
         let [digits] = &Vec::from_iter(runs.filter(|it| it.len() == DIGITS))[..] else {
-            return Err(NotASupportCode::Shape);
+            return Err(text.parse().map_or(NotASupportCode::Shape, NotASupportCode::Reference));
         };
         let read = || {
             let (relay, key_start) = (digits[..2].parse().ok()?, digits[2..6].parse().ok()?);

@@ -34,21 +34,20 @@ impl Case {
                 format!("Her wallet is at {}, and is {presence}.", customer.relay)
             }
             CaseFinding::RelayDown(relay) => format!(
-                "Her relay, {relay}, serves nobody just now, so nothing is sent or collected until it \
-                 is back. See `tallyfern status`."
+                "The relay that this code names, {relay}, serves nobody just now, so nothing is sent or \
+                 collected there until it is back. See `tallyfern status`."
             ),
-            CaseFinding::RelayUnlisted => "Her relay has been removed, or this list of nodes is old. A \
-                 sync moves her wallet to another, and she can then read out a new code."
+            CaseFinding::RelayUnlisted => "No relay in this list of nodes has the number in this code. The \
+                 code is mistyped, or the list is old, or that relay was removed. After a sync she can \
+                 read out a new code."
                 .into(),
             CaseFinding::TooManyGuesses => {
-                "Her relay has been given too many wrong codes. Try again in a minute.".into()
+                "The relay that this code names has been given too many wrong codes. Try again in a minute.".into()
             }
-            CaseFinding::Unknown if self.hints.lacks_channel => "Her relay has never given this wallet \
-                 a channel, or the code is old. Her wallet says why when it asks for one: it may lack a pass."
-                .into(),
             CaseFinding::Unknown => {
                 sections.clear();
-                "No relay knows this code. It is mistyped or some hours old, or her phone's clock is wrong."
+                "No relay knows this code. It is mistyped or some hours old, or her phone's clock is wrong. Or \
+                 her relay has never given this wallet a channel: the wallet says why when it asks for one."
                     .into()
             }
         };

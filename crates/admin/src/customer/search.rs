@@ -12,7 +12,7 @@ use crate::Network;
 /// All that a code shows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Case {
-    /// Only a code that is found proves them.
+    /// None is set unless a relay has proved the code.
     pub hints: Hints,
     pub finding: CaseFinding,
 }
@@ -32,7 +32,7 @@ pub enum CaseFinding {
 impl Network {
     /// It asks only the code's relay, and waits for no follower once the leader has answered.
     pub async fn find_customer(&self, code: SupportCode) -> Case {
-        let mut finding = CaseFinding::RelayUnlisted;
+        let (mut finding, mut hints) = (CaseFinding::RelayUnlisted, Hints::default());
         for (relay, replicas) in self.relays.iter().filter(|it| code.may_be_for(it.0)) {
             let mut asked =
                 FuturesUnordered::from_iter(replicas.iter().map(|it| it.1.customer(code)));
@@ -45,6 +45,9 @@ impl Network {
                     other => answers.extend(other),
                 }
             }
+            if answers.contains(&CodeAnswer::NotServing) {
+                hints = code.hints();
+            }
             finding = match finding {
                 CaseFinding::RelayDown(_) | CaseFinding::TooManyGuesses => continue,
                 _ if answers.contains(&CodeAnswer::TooManyGuesses) => CaseFinding::TooManyGuesses,
@@ -54,6 +57,6 @@ impl Network {
                 _ => CaseFinding::Unknown,
             };
         }
-        Case { hints: code.hints(), finding }
+        Case { hints, finding }
     }
 }

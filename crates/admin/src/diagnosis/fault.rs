@@ -22,6 +22,7 @@ pub enum Fault {
     CatchingUp,
     RelayDown,
     StoresMayBeLost,
+    StoresUnseen,
     GroupDown,
     NodeDown,
     EndedRelayDown,
@@ -185,6 +186,11 @@ impl Fault {
                 "If no disk of a relay is left, only `abandon --force` frees its phones, by closing all its channels. \
                  If those disks alone are gone for good, give their replicas empty ones, and go on from what is left. \
                  That is for good, and can lose payments that were saved just before.",
+            ),
+            Self::StoresUnseen => (
+                "If their disks are sound, nothing is lost.",
+                "Wake or restart those processes with their own disks. Only if a disk is gone for good, start its replica \
+                 with an empty one, and look here again for the next step.",
             ),
             Self::ForeignDisk => (
                 "Its disk is from another network, replica or upgrade, so it does not run. Its host is up.",

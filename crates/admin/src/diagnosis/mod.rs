@@ -6,6 +6,7 @@ mod service;
 mod waits;
 
 use serde::Serialize;
+use tallyfern_wire::RelayId;
 
 pub use fault::Fault;
 pub use service::{Paid, Service};
@@ -23,6 +24,12 @@ pub struct Diagnosis {
     pub moves: Vec<String>,
     /// The waits with their slowest steps, and the capacity that is left.
     pub waits: Vec<String>,
+    /// Payments have lately waited for seconds. That is no problem by itself, as it outlasts its cause.
+    #[serde(skip)]
+    is_slow: bool,
+    /// The relays with an old state that has not been punished.
+    #[serde(skip)]
+    unpunished: Vec<RelayId>,
     #[serde(skip)]
     lacks_quorum: bool,
     #[serde(skip)]
@@ -52,6 +59,7 @@ impl Diagnosis {
             service: Service::of(overview),
             lacks_quorum: slacks.chain([overview.chain_slack]).any(|slack| slack < 0),
             is_deployed: overview.reports().any(|it| it.host.is_some()),
+            unpunished: problems::unpunished(overview),
             data_option: places.data_option(),
             ..Self::default()
         };
@@ -106,9 +114,11 @@ impl Diagnosis {
         }
     }
 
-    pub fn add_breach_by(&mut self, relay: tallyfern_wire::RelayId) {
+    /// It stays a problem after the penalty, as the relay's keys may be stolen.
+    pub fn add_breach_by(&mut self, relay: RelayId) {
+        let end = if self.unpunished.contains(&relay) { "" } else { ", and has been punished" };
         let name = relay.to_string();
-        self.add_about(&name, Fault::Breach, format!("{name} has published an old state"));
+        self.add_about(&name, Fault::Breach, format!("{name} has published an old state{end}"));
     }
 
     pub fn findings(&self) -> &[Finding] {
@@ -125,7 +135,13 @@ impl Diagnosis {
 
     /// For a network with no problem.
     pub fn all_clear(&self) -> &'static str {
-        if self.detours.is_empty() { "All is well" } else { "A link needs a detour" }
+        self.caveat().unwrap_or("All is well")
+    }
+
+    /// What is amiss though it is no problem.
+    pub fn caveat(&self) -> Option<&'static str> {
+        let detour = (!self.detours.is_empty()).then_some("A link needs a detour");
+        detour.or(self.is_slow.then_some("Payments have been slow"))
     }
 
     pub fn is_urgent(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use tallyfern_wire::RelayId;
 use tallyfern_wire::currency::shown;
 use tallyfern_wire::directory::{RelayStatus as Listing, WITNESSED_GROUP_TOWERS};
 
@@ -9,8 +10,8 @@ use super::{Diagnosis, Fault};
 use crate::quorum::Quorum;
 use crate::server::FOREIGN_DISK;
 use crate::{
-    GroupView, LeaderStatus, Outage, Overview, Places, RelayView, Report, Shortage, Status,
-    TowerStatus,
+    BreachOutcome, GroupView, LeaderStatus, Outage, Overview, Places, RelayView, Report, Shortage,
+    Status, TowerStatus,
 };
 
 pub(super) fn find(overview: &Overview, places: &Places, found: &mut Diagnosis) {
@@ -37,6 +38,18 @@ pub(super) fn find(overview: &Overview, places: &Places, found: &mut Diagnosis) 
         let problem = format!("nodes run different releases ({releases}); `deploy restart` is due");
         found.add(Fault::OutOfDate, problem);
     }
+}
+
+/// Only the towers' word counts, and they cannot tell whose channel they guard.
+pub(super) fn unpunished(overview: &Overview) -> Vec<RelayId> {
+    let seen = || overview.reports().filter_map(Report::tower).map(|it| &it.breaches);
+    let are_all_done = seen().any(|it| it.penalized.count > 0)
+        && seen().all(|it| it.open.count == 0 && it.missed.count == 0);
+    let is_punished = |relay: &RelayView| {
+        let mut own = relay.leader_status().into_iter().flat_map(|it| &it.own_breaches.latest);
+        are_all_done && own.all(|it| it.outcome == BreachOutcome::Penalized)
+    };
+    overview.relays.iter().filter(|it| !is_punished(it)).map(|it| it.id).collect()
 }
 
 fn is_chain_down(overview: &Overview) -> bool {
@@ -161,8 +174,14 @@ fn of_lost_stores<'a>(overview: &'a Overview, found: &mut Diagnosis) -> Vec<&'a 
     for relay in overview.relays.iter().filter(|it| it.replicas.len() > 1) {
         if let unseen @ [_, ..] = &Quorum(&relay.replicas).unseen_stores()[..] {
             let names = Vec::from_iter(unseen.iter().map(|it| &*it.node)).join(", ");
-            let problem = format!("{} lacks the stores of {names}", relay.id);
-            found.add_about(&relay.id.to_string(), Fault::StoresMayBeLost, problem);
+            // Silence says nothing of a disk, and is no ground for a step that is for good.
+            if unseen.iter().any(|it| it.status.is_some()) {
+                let problem = format!("{} lacks the stores of {names}", relay.id);
+                found.add_about(&relay.id.to_string(), Fault::StoresMayBeLost, problem);
+            } else {
+                let problem = format!("{} waits for {names}, whose disks may be sound", relay.id);
+                found.add(Fault::StoresUnseen, problem);
+            }
         }
     }
     for (name, replicas) in overview.replicated() {

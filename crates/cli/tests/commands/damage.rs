@@ -136,7 +136,7 @@ fn lose_two_stores(lose: impl FnOnce(&Rehearsal, &[String; 2])) {
     shell.ok(&format!("deploy stop {} --force", nodes.join(" ")));
     wait_for_status(
         &shell,
-        &["relay-0 lacks the stores of", "deploy recover relay-0", "`abandon --force`"],
+        &["relay-0 waits for", "whose disks may be sound", "with an empty one"],
     );
     lose(&shell, &nodes);
     shell.fails("wallet sync -w alice --wait 3", 1, "did not finish");

@@ -30,7 +30,7 @@ pub fn page(overview: &Overview, trend: &Trend, cheats: &Cheats) -> String {
         format!("Block {height} · {waiting} waiting · fee rate {}", chain.fee_rate)
     });
     let content = html! {
-        (banner("network", tone, &verdict, html! { (chain) " · " a href="support" { "Support" } }))
+        (banner("network", tone, &verdict, chain))
         (service(&overview.diagnosis))
         (problems(&overview.diagnosis, tone))
         .tiles {
@@ -39,13 +39,13 @@ pub fn page(overview: &Overview, trend: &Trend, cheats: &Cheats) -> String {
             (towers::tile(overview))
             (cases.tile())
         }
-        (notes("Waits and capacity", &overview.diagnosis.waits))
-        (notes("Detours", &overview.diagnosis.detours))
+        (notes("Waits and capacity", &overview.diagnosis.waits, usize::MAX))
+        (notes("Detours", &overview.diagnosis.detours, LISTED))
         (sites(&overview.sites))
         .pair { (payments::plots(trend)) }
         .pair { (payments::held(overview)) (cases.section()) }
         (relays::section(overview, trend))
-        (notes("Leaders that took over", &overview.diagnosis.moves))
+        (notes("Leaders that took over", &overview.diagnosis.moves, LISTED))
         (towers::section(overview))
     };
     frame(&format!("network: {verdict}"), content)
@@ -67,6 +67,8 @@ fn frame(title: &str, content: Markup) -> String {
         p.pill.warning #paused role="status" {
             "Paused while text is selected. What you see is " span #age { "0" } " s old."
         }
+        // Outside what is replaced each second, so that it keeps the focus.
+        nav { a href="support" { "Support" } }
         main { (content) }
     };
     document(title, head, body)
@@ -74,7 +76,7 @@ fn frame(title: &str, content: Markup) -> String {
 
 fn verdict(diagnosis: &Diagnosis) -> (Tone, String) {
     if diagnosis.is_well() {
-        let tone = if diagnosis.detours.is_empty() { Tone::Good } else { Tone::Warning };
+        let tone = if diagnosis.caveat().is_none() { Tone::Good } else { Tone::Warning };
         return (tone, diagnosis.all_clear().into());
     }
     let tone = if diagnosis.is_urgent() { Tone::Bad } else { Tone::Warning };
@@ -100,7 +102,7 @@ fn problems(diagnosis: &Diagnosis, tone: Tone) -> Markup {
 fn first_few(lines: &[String], listed: usize) -> Markup {
     let unlisted = lines.len().saturating_sub(listed);
     html! { ul {
-        @for line in lines.iter().take(listed) { li { (line) } }
+        @for line in lines.iter().take(listed) { li { (with_code(line)) } }
         @if unlisted > 0 {
             li.note { "and " (unlisted) " more, which " code { "tallyfern status" } " lists" }
         }
@@ -124,10 +126,10 @@ fn with_code(text: &str) -> Markup {
     } }
 }
 
-fn notes(title: &str, notes: &[String]) -> Markup {
+fn notes(title: &str, notes: &[String], listed: usize) -> Markup {
     html! { @if !notes.is_empty() { section {
         h2 { (title) }
-        (first_few(notes, LISTED))
+        (first_few(notes, listed))
     } } }
 }
 

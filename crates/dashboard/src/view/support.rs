@@ -16,7 +16,7 @@ pub fn support(typed: &str, answer: Option<Result<Explanation, String>>) -> Stri
         } }
         @match answer {
             None => {}
-            Some(Err(cause)) => p.bad #summary role="alert" { (cause) },
+            Some(Err(cause)) => p.bad #summary role="alert" { (super::with_code(&cause)) },
             Some(Ok(explanation)) => (explained(&explanation)),
         }
     } };

@@ -40,7 +40,7 @@ impl Browser {
         let session = browser.post("", &wishes);
         browser.session += &format!("/{}", session["sessionId"].as_str().unwrap());
         browser.resize(1360);
-        browser.post("/url", &json!({"url": url}));
+        browser.go(url);
         browser
     }
 
@@ -54,6 +54,19 @@ impl Browser {
         let text =
             self.run(&format!("{element}; return it?.checkVisibility() ? it.innerText : ''"));
         text.as_str().unwrap().split_whitespace().collect::<Vec<_>>().join(" ")
+    }
+
+    /// As the keyboard does, to whatever has the focus.
+    pub fn press_enter(&self) {
+        let keys = ["keyDown", "keyUp"].map(|it| json!({"type": it, "value": "\u{e007}"}));
+        self.post(
+            "/actions",
+            &json!({"actions": [{"type": "key", "id": "keys", "actions": keys}]}),
+        );
+    }
+
+    pub fn go(&self, url: &str) {
+        self.post("/url", &json!({"url": url}));
     }
 
     pub fn resize(&self, width: u32) {

@@ -7,6 +7,7 @@ mod health;
 mod mates;
 mod nodes;
 mod sightings;
+mod truths;
 
 use std::time::{Duration, Instant};
 

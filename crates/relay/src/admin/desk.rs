@@ -20,6 +20,7 @@ use tokio::task::spawn_blocking;
 
 use super::auditor::Auditor;
 use super::codes::{Guesses, owner_of_code};
+use super::terms::Terms;
 use crate::config::{Config, Settings};
 use crate::parts::archive::Archive;
 use crate::relay::Relay;
@@ -50,6 +51,7 @@ pub(crate) struct Desk {
     held: VecDeque<(u64, News)>,
     committed: u64,
     has_seen_halt: bool,
+    terms: Terms,
     summons_blocks_left: watch::Sender<Option<Height>>,
     is_cut_off_from_chain: watch::Sender<bool>,
     _server: admin::Server,
@@ -87,6 +89,7 @@ impl Desk {
             held: VecDeque::new(),
             committed: 0,
             has_seen_halt: false,
+            terms: Terms::default(),
             summons_blocks_left,
             is_cut_off_from_chain,
             _server,
@@ -98,7 +101,8 @@ impl Desk {
         self.is_cut_off_from_chain.clone()
     }
 
-    pub fn begin_term(&mut self) {
+    pub fn begin_term(&mut self, term: u64) {
+        self.terms.begin(term, Instant::now());
         (self.held, self.committed, self.has_seen_halt) = Default::default();
     }
 
@@ -114,7 +118,8 @@ impl Desk {
             _ if !relay.is_ready() => {}
             Question::Status(asker) => {
                 self.summons_blocks_left.send_replace(relay.summons_blocks_left());
-                let status = complete(relay.status());
+                let recent_terms = self.terms.recent(Instant::now());
+                let status = LeaderStatus { recent_terms, ..complete(relay.status()) };
                 match status.old_disks {
                     Some(_) => self.hold(proposal, News::Status(Box::new(status), asker)),
                     None => _ = asker.send(status),

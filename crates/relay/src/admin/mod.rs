@@ -5,6 +5,7 @@ mod codes;
 mod desk;
 mod ports;
 mod remains;
+mod terms;
 
 pub use self::codes::owner_of_code;
 pub(crate) use self::desk::{Desk, Question};

@@ -233,8 +233,8 @@ impl Gauges {
     }
 
     /// For each greeted phone, when it woke and how many of the payments that it found it still lacks.
-    pub fn wakes(&self) -> impl Iterator<Item = (u64, usize)> {
-        self.wakes.values().map(|wake| (wake.at_ms, wake.owed))
+    pub fn wakes(&self) -> impl Iterator<Item = (ConnectionId, u64, usize)> {
+        self.wakes.iter().map(|(&connection, wake)| (connection, wake.at_ms, wake.owed))
     }
 
     pub fn on_verdict(&mut self, connection: ConnectionId, hash: PaymentHash, now_ms: u64) {

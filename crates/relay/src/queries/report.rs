@@ -14,6 +14,9 @@ use crate::parts::mail::Mail;
 use crate::parts::payments::Payment;
 use crate::parts::utxos::FEE_RESERVE;
 
+/// Fewer phones that stop answering have lost their coverage. More may be the fault of the relay's link.
+const SILENT_BY_NO_CHANCE: usize = 3;
+
 impl ReportQuery<'_> {
     fn groups_unreached(&self) -> Vec<GroupId> {
         let directory = &self.settings.directory;
@@ -45,14 +48,17 @@ impl ReportQuery<'_> {
     fn phones_waiting(&self) -> Waiting {
         let is_long = |since_ms| since_ms + Waiting::AFTER_MS < self.context.now_ms;
         let callers = self.pace.callers().filter(|&(_, since_ms)| is_long(since_ms));
-        let greeted = self.gauges.wakes().filter(|&(at_ms, owed)| owed > 0 && is_long(at_ms));
+        let greeted = self.gauges.wakes().filter(|&(_, at_ms, owed)| owed > 0 && is_long(at_ms));
         let owed = callers.map(|(phone, _)| self.mail.count_for(&phone));
         let arrived = self.gauges.arrivals().filter(|&(connection, hash, at_ms)| {
             let letter = || self.mail.get((self.sessions.get(&connection)?.phone(), hash));
             is_long(at_ms) && letter().is_some_and(Mail::is_open)
         });
-        let owed = owed.chain(greeted.map(|(_, owed)| owed)).chain(arrived.map(|_| 1));
-        owed.map(one_phone).sum()
+        let linked = greeted.map(|(it, _, owed)| (it, owed)).chain(arrived.map(|it| (it.0, 1)));
+        let (silent, others): (Vec<_>, Vec<_>) =
+            linked.partition(|it| self.gauges.stopwatches().awaits_only_phone(it.0));
+        let silent = Some(silent).filter(|it| it.len() >= SILENT_BY_NO_CHANCE).unwrap_or_default();
+        owed.chain(others.into_iter().chain(silent).map(|it| it.1)).map(one_phone).sum()
     }
 
     fn phones_gave_up(&self) -> Waiting {

@@ -169,6 +169,18 @@ impl Stopwatches {
         self.sessions.get(&connection).is_some_and(|it| it.opening.is_some())
     }
 
+    /// Whether each payment to that phone waits for the phone itself.
+    pub fn awaits_only_phone(&self, connection: ConnectionId) -> bool {
+        let watches = self.sessions.get(&connection).map(|it| &it.payments[Goal::Paid as usize]);
+        let awaits_phone = |it: &Watch| match it.stage {
+            Stage::Idle(holdup) => holdup == Holdup::Phone,
+            Stage::Asked(holdup, _) => {
+                holdup == Holdup::Phone && self.commits.took_ms(it.since_ms) < u64::MAX
+            }
+        };
+        watches.is_some_and(|it| !it.is_empty() && it.values().all(awaits_phone))
+    }
+
     pub fn on_upload(&mut self, ids: (ConnectionId, RequestId), to: (GroupId, usize), now_ms: u64) {
         if let Some(spent) = self.uploads.on_carried(ids, to, now_ms) {
             self.totals.at(now_ms).stored.record(&spent);

@@ -68,3 +68,18 @@ fn a_payer_that_always_has_a_payment_under_way_leaves_a_draining_relay() {
     stay(&mut world, 0);
     assert_eq!(shown!(world, 0, Delivered), 13);
 }
+
+#[test]
+fn payees_that_lose_their_coverage_count_as_waiting_only_if_they_are_several() {
+    for (payees, counted) in [(1, 0), (3, 3)] {
+        let mut world = World::new(Shape { phones: 4, relays: 1, ..Shape::default() });
+        (1..=payees).for_each(|payee| _ = hold(&mut world, 0, payee, LONG));
+        (1..=payees).for_each(|payee| world.wake(payee));
+        world.run_for(600);
+        (1..=payees).for_each(|payee| world.vanish(payee));
+        world.run_for(12_000);
+        let leader = world.leader_status(0);
+        assert!((1..=payees).all(|payee| shown!(world, payee, Received) == 0));
+        assert_eq!((leader.phones_online, leader.phones_waiting.phones), (payees as u64, counted));
+    }
+}
