@@ -14,6 +14,9 @@ The directory is unchanged. Short digits that 0.9.0 stored as a phone's, as a ti
 **Names.** Both names go to capitals by the standard library and to NFKD. Marks go by their combining class, so the vowels of India and Thailand stay. `deunicode` folds Latin letters alone, as a transliteration would make different names equal. Words are compared with punctuation as a gap and as nothing.
 A name has up to 64 characters in 128 bytes. A payment carries only the payer's words that fit 64 bytes, so relays keep no more, and a payee on 0.9.0 reads it.
 
+**An independent test** of the first version found that strangers' names fitted. `deunicode` gives `@` for `Ə`, which then parted words, and names were also compared with no spaces at all. Now only letters replace a letter, only initials are joined, and a sign between digits stays.
+That version also respelt `ʻ` as an apostrophe, so a stored `ʻAna` no longer loaded. It is now folded only to compare.
+
 **Cost.** An app of 0.9.0 cannot read an invoice or a listing whose name is over 64 bytes.
 
 **Tests.** `a_sound_number_is_read_in_each_local_form`, `a_zero_that_belongs_to_a_number_is_not_dropped` and `case_accents_and_punctuation_may_differ` hold the cases of three tests that were expected to fail.

@@ -5,7 +5,7 @@
 **Why no quorum helps.** A model found no choice of quorums among four or five towers on three sites that is both safe and usable with a site lost. A record takes two towers to open, and the doubled site's loss can leave one honest tower.
 
 **Fix.** `State::check_sites` runs before `init`, `add-group`, `add-tower` and `move-tower` store anything. It refuses a doubled site, and says how many sites the group needs. `--share-sites` accepts the risk by name.
-The consent is not stored. A network that has a doubled site has the risk already, so it can be grown and mended as before, and one that has none is refused its first. A rehearsal is on one machine, and only prints the warning.
+Each command that doubles one more site needs it, and sites that are shared already stop no repair. At first a doubled site counted as consent, but an independent test named its sites after `init`, and was then never asked. `deploy host --site` warns, as it only states a fact. A rehearsal is on one machine, and only prints the warning.
 
 The review asked for no override. That would leave an operator with three sites no way to start a network at all.
 

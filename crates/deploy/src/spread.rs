@@ -85,12 +85,14 @@ impl Spread {
         partners.map(|it| self.groups[usize::from(it.0)].clone()).collect()
     }
 
-    /// The first group with two towers in one site, and the name of that site.
-    pub fn doubled(&self) -> Option<(GroupId, &String)> {
-        self.staying().find_map(|group| {
+    /// For each tower that is not its group's first in a site, that group and the site's name.
+    pub fn doubled(&self) -> impl Iterator<Item = (GroupId, &String)> {
+        self.staying().flat_map(move |group| {
             let towers = &self.groups[usize::from(group.0)];
-            let host = towers.iter().find(|host| self.hosts.count_beside(host, towers) > 1)?;
-            Some((group, self.hosts.sites.get(host).unwrap_or(host)))
+            let later = towers.iter().enumerate();
+            let later =
+                later.filter(|&(at, host)| self.hosts.count_beside(host, &towers[..at]) > 0);
+            later.map(move |(_, host)| (group, self.hosts.sites.get(host).unwrap_or(host)))
         })
     }
 

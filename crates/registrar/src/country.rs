@@ -54,14 +54,10 @@ mod tests {
             let [local, abroad] = [Mode::National, Mode::International]
                 .map(|it| number.format().mode(it).to_string());
             let in_a_spreadsheet = at_home.trim_start_matches('0').into();
-            for typed in [at_home, local, abroad, in_a_spreadsheet, whole[1..].into()] {
-                // So few digits can be a till's.
-                if typed.matches(|it: char| it.is_ascii_digit()).count() < 8
-                    && !typed.starts_with('+')
-                {
-                    continue;
-                }
+            for typed in [at_home.clone(), local, abroad, in_a_spreadsheet, whole[1..].into()] {
                 match own.as_ref().unwrap().read(&typed) {
+                    // Without its trunk prefix, a short number is a till's.
+                    Ok(read) if typed != at_home && read.digits() < 10_000_000 => {}
                     Ok(read) => {
                         assert_eq!(read.to_string(), whole, "{typed}");
                         check_written_plainly(read).unwrap();

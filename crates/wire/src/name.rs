@@ -258,6 +258,8 @@ mod tests {
         ] {
             assert_eq!(text.parse::<Name>().err(), None, "{text}");
         }
+        // Books and certificates have such names, so they keep their spelling.
+        assert_eq!("ʻAna Oʻktam".parse::<Name>().unwrap().to_string(), "ʻAna Oʻktam");
         assert_eq!(" Cafe\u{301}  d’Or ".parse::<Name>().unwrap().to_string(), "Café d'Or");
     }
 

@@ -189,8 +189,8 @@ impl Fault {
             ),
             Self::StoresUnseen => (
                 "If their disks are sound, nothing is lost.",
-                "Wake or restart those processes with their own disks. Only if a disk is gone for good, start its replica \
-                 with an empty one, and look here again for the next step.",
+                "Wake or restart those processes with their own disks. If a disk is gone for good, start its replica \
+                 all the same, and look here again for the next step.",
             ),
             Self::ForeignDisk => (
                 "Its disk is from another network, replica or upgrade, so it does not run. Its host is up.",

@@ -134,10 +134,7 @@ fn lose_two_stores(lose: impl FnOnce(&Rehearsal, &[String; 2])) {
     let leader = leader(&shell);
     let nodes = [1, 2].map(|place| format!("relay-0.{}", (leader + place) % 3));
     shell.ok(&format!("deploy stop {} --force", nodes.join(" ")));
-    wait_for_status(
-        &shell,
-        &["relay-0 waits for", "whose disks may be sound", "with an empty one"],
-    );
+    wait_for_status(&shell, &["relay-0 waits for", "whose disks may be sound", "gone for good"]);
     lose(&shell, &nodes);
     shell.fails("wallet sync -w alice --wait 3", 1, "did not finish");
     let marker = data_dir(&shell, &nodes[0]).join("go-on");

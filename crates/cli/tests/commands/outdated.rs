@@ -262,7 +262,7 @@ fn a_fetch_settles_on_one_of_two_settings_that_hosts_have() {
 
 #[test]
 fn a_fetch_settles_on_one_of_two_groups_with_the_same_number() {
-    assert_one_of_two_places_is_chosen("add-group", 4);
+    assert_one_of_two_places_is_chosen("add-group --share-sites", 4);
 }
 
 #[test]
@@ -361,7 +361,7 @@ fn a_fetch_settles_on_one_of_two_copies_that_have_each_added_something_else() {
         "--key signing.key",
         |shell, data, number| {
             set(shell, data, "max_disk_mib = 77\nmax_relay_mib = 20");
-            let command = ["add-relay", "add-group"][number as usize];
+            let command = ["add-relay", "add-group --share-sites"][number as usize];
             shell.ok(&format!("deploy {command} --key signing.key --data {data}"));
         },
     );

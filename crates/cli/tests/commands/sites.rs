@@ -46,7 +46,7 @@ fn no_command_gives_a_site_two_of_a_family_while_another_has_none() {
     shell.ok("deploy init hosts.txt --share-sites --key signing.key --relays 6 --towers 9");
     assert_families_are_apart(&shell);
     let line = |command: &str| format!("deploy {command} --key signing.key");
-    shell.ok(&line("add-group"));
+    shell.ok(&line("add-group --share-sites"));
     for (command, cause) in [
         ("add-group --on a1.example,b1.example,a2.example,c1.example", "site a would have two"),
         ("add-group --on a1.example,b1.example,c1.example", "name 4 or 5 hosts"),

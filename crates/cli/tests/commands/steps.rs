@@ -109,7 +109,7 @@ fn a_step_that_fails_over_the_settings_has_changed_nothing() {
     shell.ok("deploy init hosts.txt --share-sites --key signing.key");
     let plan = shell.read("tallyfern-data/deployment.toml");
     fs::write(shell.path("tallyfern-data/settings.toml"), "[relay]\nmax_rooom = 5\n").unwrap();
-    for step in ["add-relay", "add-group", "drain relay-0"] {
+    for step in ["add-relay", "add-group --share-sites", "drain relay-0"] {
         shell.fails(&format!("deploy {step} --key signing.key"), 1, "max_rooom");
         assert!(shell.read("tallyfern-data/deployment.toml") == plan, "{step} has been taken");
     }
@@ -158,7 +158,7 @@ fn a_list_of_nodes_that_lacks_a_serving_relay_is_not_trusted() {
     fs::create_dir(shell.path("support")).unwrap();
     fs::copy(shell.path("tallyfern-data/nodes.toml"), shell.path("support/nodes.toml")).unwrap();
     shell.ok("deploy add-relay --key signing.key");
-    shell.ok("deploy add-group --key signing.key");
+    shell.ok("deploy add-group --share-sites --key signing.key");
     shell.ok("deploy apply");
     eventually(|| shell.feed("status", ""));
 

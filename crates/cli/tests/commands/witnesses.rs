@@ -22,7 +22,7 @@ fn on_three_sites_a_group_gets_a_fifth_tower_if_its_phones_would_depend_on_one_s
     shell.fails("deploy init hosts.txt --key signing.key --towers 4", 1, "give --towers 5 or 8");
     let said = shell.ok("deploy init hosts.txt --share-sites --key signing.key");
     assert!(said.contains("While that site is down"), "{said}");
-    (0..4).for_each(|_| drop(shell.ok("deploy add-group --key signing.key")));
+    (0..4).for_each(|_| drop(shell.ok("deploy add-group --share-sites --key signing.key")));
     assert_eq!(group_sizes(&shell), [5, 4, 4, 4, 5]);
 }
 
@@ -85,6 +85,9 @@ fn no_site_gets_two_towers_of_a_group_unless_the_operator_asks_for_that() {
     }
     shell.ok("deploy add-tower 0 --share-sites --key signing.key");
     assert_eq!(group_sizes(&shell), [5]);
+    // That was no consent to more, and nor are sites that are named later.
+    assert!(shell.ok("deploy host e.test --site a").contains("While that site is down"));
+    shell.fails("deploy add-group --key signing.key", 1, "needs 4 sites, and there are 3");
 }
 
 #[test]

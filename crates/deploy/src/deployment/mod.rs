@@ -203,7 +203,7 @@ impl Deployment {
             "on three sites, a lone group of four towers would stop with the site that has two; \
              give --towers 5 or 8, or add a fourth site"
         );
-        state.check_sites(sites)?;
+        state.check_sites(&[], sites)?;
 
         key_file::write(key_path, seed)?;
         make_folder(dir)?;

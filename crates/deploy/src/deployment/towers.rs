@@ -23,16 +23,23 @@ impl State {
         Spread { hosts: self.hosting.hosts(), directory, groups }
     }
 
-    /// A rehearsal has one machine, whatever its sites are called.
-    pub(super) fn check_sites(&self, sites: Sites) -> anyhow::Result<()> {
-        let spread = self.spread();
-        match spread.doubled().filter(|_| sites == Sites::Apart && !self.hosting.is_rehearsal) {
+    fn doubled(&self) -> Vec<GroupId> {
+        self.spread().doubled().map(|it| it.0).collect()
+    }
+
+    /// Sites that were shared `before` stop no change. A rehearsal has one machine, whatever its
+    /// sites are called.
+    pub(super) fn check_sites(&self, before: &[GroupId], sites: Sites) -> anyhow::Result<()> {
+        let (spread, after) = (self.spread(), self.doubled());
+        let count = |all: &[GroupId], group| all.iter().filter(|&&it| it == group).count();
+        let worse = spread.doubled().filter(|it| count(&after, it.0) > count(before, it.0)).last();
+        match worse.filter(|_| sites == Sites::Apart && !self.hosting.is_rehearsal) {
             None => Ok(()),
             Some((group, site)) => anyhow::bail!(
                 "{site} would have two towers of {group}. While it is down, a relay and one other \
                  tower could rob a payee. The group needs {} sites, and there are {}: add a host in \
                  another site, which need only run towers. `--share-sites` accepts that risk, in \
-                 `init` and `add-tower`",
+                 `init`, `add-group` and `add-tower`",
                 spread.groups[usize::from(group.0)].len().min(spread.hosts.site_count() + 1),
                 spread.hosts.site_count(),
             ),
@@ -43,13 +50,18 @@ impl State {
 impl Deployment {
     /// It gets four towers, or five if its phones would depend on one site. No phone uses it until
     /// it is opened.
-    pub fn add_group(&mut self, wanted: &[String], key: &SignKey) -> anyhow::Result<GroupId> {
+    pub fn add_group(
+        &mut self,
+        wanted: &[String],
+        sites: Sites,
+        key: &SignKey,
+    ) -> anyhow::Result<GroupId> {
         let least = usize::from(WITNESSED_GROUP_TOWERS);
         ensure!(
             wanted.is_empty() || (least..=MAX_GROUP_TOWERS).contains(&wanted.len()),
             "name {least} or {MAX_GROUP_TOWERS} hosts, or none"
         );
-        let sites = self.usual_sites();
+        let doubled = self.state.doubled();
         let (group, mut hosts) = (GroupId(self.directory().group_count()), Vec::new());
         for place in 0..wanted.len().max(least) {
             hosts.push(self.choose_for_tower(wanted.get(place), &hosts, group)?);
@@ -61,7 +73,7 @@ impl Deployment {
         if self.exposed_groups().contains(&group) {
             self.grow(group, None)?;
         }
-        self.state.check_sites(sites)?;
+        self.state.check_sites(&doubled, sites)?;
         self.save(Some(key)).map(|()| group)
     }
 
@@ -84,10 +96,10 @@ impl Deployment {
         &mut self,
         group: GroupId,
         wanted: Option<&String>,
-        sites: Option<Sites>,
+        sites: Sites,
         key: &SignKey,
     ) -> anyhow::Result<Vec<TowerId>> {
-        let sites = sites.unwrap_or_else(|| self.usual_sites());
+        let doubled = self.state.doubled();
         let size = self.shape().towers_of(group).count();
         ensure!(size > 0, "there is no {group}; `deploy add-group` adds one");
         self.check_staying(group)?;
@@ -99,7 +111,7 @@ impl Deployment {
         if size + 1 < MAX_GROUP_TOWERS && self.exposed_groups().contains(&group) {
             towers.push(self.grow(group, None)?);
         }
-        self.state.check_sites(sites)?;
+        self.state.check_sites(&doubled, sites)?;
         self.state.tower_changes += 1;
         self.save(Some(key)).map(|()| towers)
     }
@@ -128,7 +140,7 @@ impl Deployment {
         let mates = Vec::from_iter(mates.map(|it| self.host(it).to_owned()));
         let host = self.choose_for_tower(Some(wanted), &mates, group)?;
         ensure!(host != self.host(node), "{tower} is on {host} already");
-        let (exposed, sites) = (self.exposed_groups(), self.usual_sites());
+        let (exposed, doubled) = (self.exposed_groups(), self.state.doubled());
         if !self.take_move_back(node, &host, shell) {
             // It starts empty, so its mates must have everything. One that has just moved does not.
             self.check_spare(node).await.with_context(|| format!("{tower} cannot be spared"))?;
@@ -138,7 +150,7 @@ impl Deployment {
         }
         self.state.settle(node)?;
         self.check_no_more_are_exposed(&exposed)?;
-        self.state.check_sites(sites)?;
+        self.state.check_sites(&doubled, Sites::Apart)?;
         self.state.tower_changes += 1;
         self.save(Some(key))
     }
@@ -168,12 +180,7 @@ impl Deployment {
 
     /// Whether some site has two towers of a group.
     pub fn has_doubled_site(&self) -> bool {
-        self.state.spread().doubled().is_some()
-    }
-
-    /// A network that shares sites goes on so, and can still be grown and mended.
-    fn usual_sites(&self) -> Sites {
-        if self.has_doubled_site() { Sites::Shared } else { Sites::Apart }
+        !self.state.doubled().is_empty()
     }
 
     fn exposed_groups(&self) -> Vec<GroupId> {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::LazyLock;
 
 use tallyfern_deploy::deployment::{Deployment, Hosting, Machine, PlanCopy};
-use tallyfern_deploy::{Folder, Shape, Stage};
+use tallyfern_deploy::{Folder, Shape, Sites, Stage};
 use tallyfern_lab::script::World;
 use tallyfern_wire::crypto::Secret;
 use tallyfern_wire::{GroupId, RelayId};
@@ -33,8 +33,7 @@ static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
     let hosting =
         Hosting { is_rehearsal: false, root: "/opt/net".into(), first_port: 7000, machines };
     let shape = Shape::from(&World { relays: 2, towers: 8, ..World::new(1) });
-    let mut deployment =
-        Deployment::create(&folder, &key, shape, hosting, tallyfern_deploy::Sites::Shared).unwrap();
+    let mut deployment = Deployment::create(&folder, &key, shape, hosting, Sites::Shared).unwrap();
     let signing = deployment.signing_key(&key).unwrap();
     deployment.step(RelayId(1), Stage::Draining, Some(&signing)).unwrap();
     let signed = format!("directory-{}.toml", deployment.directory().serial);
@@ -72,8 +71,8 @@ pub fn folder(dice: &mut Dice) -> Option<()> {
     let key = deployment.signing_key(&dir.path().join("key")).ok()?;
     match dice.below(8) {
         0 => deployment.add_relay(&[], &key).ok().map(drop),
-        1 => deployment.add_towers(GroupId(0), None, None, &key).ok().map(drop),
-        2 => deployment.add_group(&[], &key).ok().map(drop),
+        1 => deployment.add_towers(GroupId(0), None, Sites::Shared, &key).ok().map(drop),
+        2 => deployment.add_group(&[], Sites::Shared, &key).ok().map(drop),
         _ => Some(()),
     }
 }

@@ -85,8 +85,8 @@ fn init(dir: &Path, wishes: &Init) -> anyhow::Result<()> {
     let replicas = wishes.wishes.replicas().unwrap_or_else(|| hosting.usual_replicas());
     let shape =
         Shape { towers, replicas, relay_funds: wishes.relay_funds, ..wishes.wishes.new_shape()? };
-    let sites = wishes.sharing.asked().unwrap_or(tallyfern_deploy::Sites::Apart);
-    let deployment = Deployment::create(dir, &wishes.key.path, shape, hosting, sites)?;
+    let deployment =
+        Deployment::create(dir, &wishes.key.path, shape, hosting, wishes.sharing.sites())?;
     for folder in [&wishes.key.path.with_file_name("."), dir] {
         tallyfern_wire::files::sync_path(folder)
             .with_context(|| format!("cannot sync {}", folder.display()))?;
@@ -100,12 +100,7 @@ fn init(dir: &Path, wishes: &Init) -> anyhow::Result<()> {
         wishes.key.path.display(),
         deployment.directory().authority,
     ))?;
-    if deployment.has_doubled_site() {
-        say(
-            "Some site has two towers of a group. While that site is down, a relay that has one of the\n\
-             other towers on its side can steal. A site for each tower of a group ends that risk.",
-        )?;
-    }
+    warn_of_shared_sites(&deployment)?;
     if replicas == 3 {
         say(
             "With three replicas, nobody is paid after a blackout until all three are back or replaced, and\n\
@@ -120,6 +115,16 @@ fn init(dir: &Path, wishes: &Init) -> anyhow::Result<()> {
         ))?;
     }
     Ok(say("Next: tallyfern deploy apply")?)
+}
+
+fn warn_of_shared_sites(deployment: &Deployment) -> anyhow::Result<()> {
+    if deployment.has_doubled_site() {
+        say(
+            "Some site has two towers of a group. While that site is down, a relay that has one of the\n\
+             other towers on its side can steal. A site for each tower of a group ends that risk.",
+        )?;
+    }
+    Ok(())
 }
 
 fn list(deployment: &Deployment) -> String {
@@ -230,6 +235,7 @@ fn change(deployment: &mut Deployment, options: &Options) -> anyhow::Result<Stri
             let site = site.as_ref().map_or(String::new(), |it| format!("site={it}"));
             let line = format!("{name} {} {site}", private.as_deref().unwrap_or_default());
             deployment.set_host(line.parse()?)?;
+            warn_of_shared_sites(&deployment)?;
             format!("{name} is a host.")
         }
         Command::ForgetHost { name } => {
@@ -272,12 +278,13 @@ fn change(deployment: &mut Deployment, options: &Options) -> anyhow::Result<Stri
         Command::AddTower { group, on, sharing, key } => {
             let key = deployment.signing_key(&key.path)?;
             let towers =
-                deployment.add_towers(GroupId(*group), on.as_ref(), sharing.asked(), &key)?;
+                deployment.add_towers(GroupId(*group), on.as_ref(), sharing.sites(), &key)?;
             let placed = |&it| format!("{it} on {}", deployment.host(Node::Tower(it)));
             format!("Added {}.", Vec::from_iter(towers.iter().map(placed)).join(" and "))
         }
-        Command::AddGroup { on, key } => {
-            let group = deployment.add_group(on, &deployment.signing_key(&key.path)?)?;
+        Command::AddGroup { on, sharing, key } => {
+            let group =
+                deployment.add_group(on, sharing.sites(), &deployment.signing_key(&key.path)?)?;
             let hosts: Vec<_> =
                 deployment.shape().towers_of(group).map(|it| deployment.host(it)).collect();
             format!(

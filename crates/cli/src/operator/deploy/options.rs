@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
+use tallyfern_deploy::Sites;
 use tallyfern_wire::features::Features;
 use tallyfern_wire::{Amount, Height};
 
@@ -179,6 +180,8 @@ pub enum Command {
         #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
         on: Vec<String>,
         #[command(flatten)]
+        sharing: Sharing,
+        #[command(flatten)]
         key: Key,
     },
     /// Send phones to an added group.
@@ -310,7 +313,7 @@ pub struct Sharing {
 }
 
 impl Sharing {
-    pub fn asked(&self) -> Option<tallyfern_deploy::Sites> {
-        self.share_sites.then_some(tallyfern_deploy::Sites::Shared)
+    pub fn sites(&self) -> Sites {
+        if self.share_sites { Sites::Shared } else { Sites::Apart }
     }
 }
