@@ -130,6 +130,8 @@ layout! {
     past_cheats: BTreeSet<RelayId> = channels.past_cheats,
     #[serde(with = "upgrade::added_since_0_9")]
     has_unlisted_coins: bool = funds.has_unlisted_coins,
+    #[serde(with = "upgrade::added_since_0_9")]
+    sales_limit: Option<Amount> = funds.sales_limit,
 }
 
 impl Account {
@@ -181,6 +183,7 @@ impl Account {
             profile: DatedProfile::default(),
             contacts: Contacts::default(),
             allowance: None,
+            sales_limit: None,
             drawn_under: None,
         }
     }
@@ -238,6 +241,7 @@ impl Parts {
                 has_unlisted_coins: account.has_unlisted_coins,
                 past_fees: account.past_fees,
                 allowance: account.allowance,
+                sales_limit: account.sales_limit,
             }),
             relays: Stored::new(RelaysRecord {
                 relay: account.relay,

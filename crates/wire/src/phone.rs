@@ -244,6 +244,8 @@ pub enum ToRelay {
     Docket(Box<Docket>),
     /// Wrapped, ahead of a `Together` for a sale that only a lost phone may have accepted.
     OfLostPhone,
+    /// Wrapped. Answers each `SalesLimit` that comes after the welcome.
+    KnowsLimit,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -387,6 +389,11 @@ pub enum ToPhone {
     },
     /// As `PageUncarried`.
     DocketUncarried(u32),
+    /// Wrapped, if the network has tiers: the balance that `accept` must keep to, whatever directory
+    /// the phone takes later.
+    SalesLimit(Amount),
+    /// Wrapped. A sale of this amount may have been accepted, and is paid only once the balance is lower.
+    SaleWaits(Amount),
 }
 
 /// How much of a sale the letters are that a payee names together.

@@ -157,21 +157,18 @@ impl Passes {
         is_lower
     }
 
-    /// Its phone has answered this state. Tells whether it must have read its limit first.
-    pub fn on_step(
-        &mut self,
-        phone: &PhoneId,
-        (tag, state): (Tag, StateNumber),
-        height: Height,
-    ) -> bool {
-        let Some(unheard) = self.table.get(phone).and_then(|it| it.unheard) else { return true };
-        let has_heard = unheard.after.is_none_or(|(then, newest)| then != tag || newest < state);
-        if has_heard {
-            let record = self.table.edit(phone).expect("it was just seen");
-            record.leeway.on_heard(unheard.limit, height);
-            record.unheard = None;
-        }
-        has_heard
+    /// Whether a phone that answers this state must have read its limit first.
+    pub fn follows_news(&self, phone: &PhoneId, (tag, state): (Tag, StateNumber)) -> bool {
+        let after = self.table.get(phone).and_then(|it| it.unheard?.after);
+        after.is_none_or(|(then, newest)| then != tag || newest < state)
+    }
+
+    /// Its phone has read the limit that it was last told. No note from before is later than `height`.
+    pub fn on_heard(&mut self, phone: &PhoneId, height: Height) {
+        let Some(unheard) = self.table.get(phone).and_then(|it| it.unheard) else { return };
+        let record = self.table.edit(phone).expect("it was just seen");
+        record.leeway.on_heard(unheard.limit, height);
+        record.unheard = None;
     }
 
     /// The last member that this registrar has heard of. `None` once it has heard of all.

@@ -81,10 +81,21 @@ impl LimitsQuery<'_> {
     ) -> Option<Barrier> {
         let barrier = self.check_income(payee, amount)?;
         let (record, _) = self.members.passes().limiting(&payee, &self.settings.directory)?;
-        let leeway = record.leeway();
-        let could_accept = amount <= leeway.largest_sale(backed_at)
-            && self.fits(payee, record, amount, leeway.ceiling(backed_at));
-        (goods == Goods::Kept || !could_accept).then_some(barrier)
+        let has_leeway = self.may_be_accepted(payee, (amount, backed_at), goods)
+            && self.fits(payee, record, amount, record.leeway().ceiling(backed_at));
+        (!has_leeway).then_some(barrier)
+    }
+
+    /// Whether an unmodified wallet could have given goods for that sale, had it had room.
+    pub fn may_be_accepted(
+        &self,
+        payee: PhoneId,
+        (amount, backed_at): (Amount, Height),
+        goods: Goods,
+    ) -> bool {
+        let record = self.members.passes().record(&payee, &self.settings.directory);
+        goods == Goods::Given
+            && record.is_none_or(|it| amount <= it.leeway().largest_sale(backed_at))
     }
 
     fn check_income(&self, payee: PhoneId, amount: Amount) -> Option<Barrier> {

@@ -2,6 +2,7 @@
 
 mod coins;
 mod delays;
+mod hearing;
 mod rig;
 mod sales;
 mod saving;

@@ -31,6 +31,8 @@ pub(crate) struct FundsRecord {
     pub past_fees: Amount,
     /// What its relay has last said of its pass.
     pub allowance: Option<Allowance>,
+    /// The balance that its relay takes it to keep its sales within.
+    pub sales_limit: Option<Amount>,
 }
 
 impl Funds {
@@ -109,6 +111,12 @@ impl Funds {
     pub fn keep_allowance(&mut self, allowance: Allowance) {
         if self.allowance != Some(allowance) {
             self.edit().allowance = Some(allowance);
+        }
+    }
+
+    pub fn keep_sales_limit(&mut self, limit: Amount) {
+        if self.sales_limit != Some(limit) {
+            self.edit().sales_limit = Some(limit);
         }
     }
 

@@ -120,7 +120,9 @@ impl Wallet {
             // An earlier relay has no say on the current channel.
             _ if self.parts.conversation().is_visiting() => {}
             ToPhone::Features(features) => self.parts.link.talk().waking.on_features(features),
-            ToPhone::Pass(allowance) => self.parts.funds.keep_allowance(allowance),
+            ToPhone::Pass(allowance) => self.on_allowance(allowance),
+            ToPhone::SalesLimit(limit) => self.on_sales_limit(limit),
+            ToPhone::SaleWaits(amount) => self.on_sale_waiting(amount),
             ToPhone::WakeTokenStored => self.parts.leave_wake_token().on_wake_token_stored(),
             ToPhone::Promise(hash, it) => _ = self.parts.get_ticket().on_promise(hash, *it),
             ToPhone::Backing(backing) => self.parts.purse().on_backing(*backing),

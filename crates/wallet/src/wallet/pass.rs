@@ -1,16 +1,40 @@
-//! What the wallet can tell its user of its pass.
+//! What the wallet hears of its pass, and can tell its user of it.
 
 use tallyfern_wire::Amount;
+use tallyfern_wire::currency::shown;
 use tallyfern_wire::pass::{Allowance, Tier, WalletId};
-use tallyfern_wire::phone::Rejection;
+use tallyfern_wire::phone::{Rejection, ToRelay};
 use tallyfern_wire::text::visible;
 
+use crate::io::Event;
+use crate::parts::purse::is_same_payee;
 use crate::records::outgoing::OutgoingStage;
 use crate::records::pass::OwnPass;
 use crate::records::purse::{PurseError, PurseWish};
 use crate::wallet::Wallet;
 
 impl Wallet {
+    pub(super) fn on_allowance(&mut self, allowance: Allowance) {
+        self.parts.funds.keep_allowance(allowance);
+        self.parts.link.talk().saved_since_allowance = 0;
+    }
+
+    /// `Ready` answers one that is in a greeting.
+    pub(super) fn on_sales_limit(&mut self, limit: Amount) {
+        self.parts.funds.keep_sales_limit(limit);
+        if self.parts.link.talk().is_welcomed() {
+            self.parts.link.talk().say_wrapped(&ToRelay::KnowsLimit);
+        }
+    }
+
+    pub(super) fn on_sale_waiting(&mut self, amount: Amount) {
+        let amount = shown(amount, self.directory().currency.as_ref());
+        self.parts.effects.emit(Event::Trouble(format!(
+            "a sale of {amount} in notes is over the limit of this wallet's pass. If you gave goods \
+             for it, withdraw that much and sync again, or it is refunded at its cutoff"
+        )));
+    }
+
     /// The operator needs it to give a first pass.
     pub fn id(&self) -> WalletId {
         WalletId(self.parts.settings.seed.link_key().public())
@@ -35,7 +59,9 @@ impl Wallet {
     pub fn left_of_day(&self, is_fresh: bool) -> Option<Amount> {
         let queued = self.parts.outgoing.iter().filter(|it| it.stage == OutgoingStage::Queued);
         let (pass, queued) = (self.pass()?, queued.map(|it| it.face.amount).sum::<Amount>());
-        let used = queued.saturating_add(if is_fresh { pass.spent } else { 0 });
+        let since = self.parts.link.session().map_or(0, |it| it.saved_since_allowance);
+        let spent = if is_fresh { pass.spent.saturating_add(since) } else { 0 };
+        let used = queued.saturating_add(spent);
         Some(pass.day_limit.saturating_sub(used))
     }
 
@@ -55,9 +81,13 @@ impl Wallet {
     /// The relay holds each note to the pass by itself, and so would fill a purse in part.
     pub fn check_pass_for_wish(&self, wish: &PurseWish) -> Result<(), PurseError> {
         self.check_pass_for_purse(wish.amount)?;
-        let needed: Amount = self.parts.notes().lacking(wish).iter().sum();
+        let lacking = |it| self.parts.notes().lacking(it).iter().sum::<Amount>();
+        // Its other purses are filled first.
+        let others = self.parts.purses.wishes.iter();
+        let others = others.filter(|it| !is_same_payee(it.payee, wish.payee));
+        let (needed, taken) = (lacking(wish), others.map(lacking).sum());
         let is_fresh = self.parts.link.session().is_some_and(|it| it.is_welcomed());
-        let fits = self.left_of_day(is_fresh).is_none_or(|left| needed <= left);
+        let fits = self.left_of_day(is_fresh).is_none_or(|left| needed <= left.saturating_sub(taken));
         fits.then_some(()).ok_or(PurseError::Pass(Rejection::DayLimit))
     }
 

@@ -11,12 +11,14 @@ pub(super) struct ToldPass {
     directory: u32,
     /// It has yet to show that it knows of a lower limit.
     is_unheard: bool,
+    /// Its greeting, and each later word on its limit, until the phone has answered that.
+    unanswered: u32,
     earlier_channel: Option<(RelayId, Tag)>,
 }
 
 impl ToldPass {
     pub fn new(directory: u32) -> Self {
-        Self { directory, is_unheard: false, earlier_channel: None }
+        Self { directory, is_unheard: false, unanswered: 1, earlier_channel: None }
     }
 }
 
@@ -61,6 +63,16 @@ impl Session {
 
     pub fn has_unheard_limit(&self) -> bool {
         self.pass.is_unheard
+    }
+
+    pub fn await_answer_to_limit(&mut self) {
+        self.pass.unanswered = self.pass.unanswered.saturating_add(1);
+    }
+
+    /// Tells whether the phone has read all that it was told. An earlier answer may have crossed some.
+    pub fn on_limit_answered(&mut self) -> bool {
+        self.pass.unanswered = self.pass.unanswered.saturating_sub(1);
+        self.pass.unanswered == 0
     }
 
     pub fn on_limit_heard(&mut self) {

@@ -105,3 +105,43 @@ fn a_purse_that_would_pass_the_days_limit_is_refused_whole() {
     let rest = DAY - 2 * PAYMENT;
     assert_eq!([rest, rest + 1].map(check), [Ok(()), Err(PurseError::Pass(Rejection::DayLimit))]);
 }
+
+#[test]
+fn two_purses_on_one_link_share_what_is_left_of_the_day() {
+    let (mut world, _operator) = market(Shape::default());
+    assert_eq!(offer(&mut world, 0, 1, PAYMENT), Ok(()));
+    let rest = DAY - 2 * PAYMENT;
+    let fits = |world: &World| {
+        [rest, rest + 1].map(|it| world.wallet(0).check_pass_for_wish(&PurseWish::of(it)).is_ok())
+    };
+    world.wake(0);
+    world.run_for(3000);
+    world.keep_purse(0, PAYMENT, 300, Some(1)).unwrap();
+    for _ in 0..30 {
+        assert_eq!(fits(&world), [true, false]);
+        world.run_for(100);
+    }
+    assert!(world.wallet(0).balance().purse >= PAYMENT);
+}
+
+#[test]
+fn no_withdrawal_jams_a_suspended_wallet_that_has_many_coins() {
+    const COINS: Amount = 16;
+    const COIN: Amount = 10_000;
+    for has_heard in [true, false] {
+        let (mut world, mut operator) = market(Shape::default());
+        withdraw(&mut world, 1, BALANCE - SPLICE_FEE);
+        // That has room for what a splice would leave of the coins.
+        operator.limit_balance(&mut world, COIN / 2);
+        operator.suspend(&mut world, 1, has_heard);
+        sync(&mut world, 1);
+        operator.suspend(&mut world, 1, true);
+        (0..COINS).for_each(|_| world.deposit(1, COIN).unwrap());
+        world.mine(10);
+        let is_refused = world.withdraw(1, COINS * COIN - SPLICE_FEE - 100).is_err();
+        assert_eq!(is_refused, has_heard, "no transaction can pay it");
+        sync(&mut world, 1);
+        withdraw(&mut world, 1, (COINS - 1) * COIN - SPLICE_FEE);
+        withdraw(&mut world, 1, COIN / 2);
+    }
+}

@@ -15,24 +15,24 @@ use super::rig::{MOST, Operator, PAYMENT};
 use super::{finish_unlimited, in_channel, market, offer, reopen, sync};
 use crate::{BALANCE, shown, visit};
 
-const TRADER: usize = 1;
-const PRICE: Amount = 2550;
+pub(super) const TRADER: usize = 1;
+pub(super) const PRICE: Amount = 2550;
 const LIFE: Height = 300;
 
-fn pass_blocks(world: &mut World, blocks: Height) {
+pub(super) fn pass_blocks(world: &mut World, blocks: Height) {
     world.mine(blocks);
     world.run_for(20_000);
 }
 
 /// In notes that are backed now.
-fn tender(world: &mut World, buyer: usize, price: Amount) -> SealedTender {
+pub(super) fn tender(world: &mut World, buyer: usize, price: Amount) -> SealedTender {
     world.keep_purse(buyer, price.max(PAYMENT), LIFE, Some(TRADER)).unwrap();
     sync(world, buyer);
     world.pay_from_purse(buyer, TRADER, price).unwrap()
 }
 
 /// What the trader gains by a sale that she has not accepted, and that its buyer submits.
-fn gain_by_unaccepted(world: &mut World, buyer: usize, price: Amount) -> Amount {
+pub(super) fn gain_by_unaccepted(world: &mut World, buyer: usize, price: Amount) -> Amount {
     let had = in_channel(world, TRADER);
     tender(world, buyer, price);
     [buyer, TRADER].into_iter().for_each(|phone| sync(world, phone));
@@ -40,7 +40,7 @@ fn gain_by_unaccepted(world: &mut World, buyer: usize, price: Amount) -> Amount 
 }
 
 /// Her app says that she has given goods for every sale.
-fn modify_app(world: &mut World) {
+pub(super) fn modify_app(world: &mut World) {
     world.tap(|frame, _| {
         if frame.from == Party::Phone(TRADER) && frame.to.relay().is_some() {
             let mut said: Vec<ToRelay> = frame.messages();
@@ -313,16 +313,4 @@ fn a_trader_who_is_restored_while_her_relay_is_down_accepts_no_sale_that_it_woul
     pass_blocks(&mut world, 10);
     let code = tender(&mut world, 0, PRICE);
     assert!(world.accept_notes(TRADER, &code).is_err());
-}
-
-/// A limit counts as heard only at a step of her channel, and a restored wallet calls every sale accepted.
-#[test]
-#[should_panic = "a suspended wallet is paid"]
-fn an_idle_trader_that_knows_of_her_suspension_gets_no_new_notes() {
-    let (mut world, operator) = market(Shape::default());
-    operator.suspend(&mut world, TRADER, true);
-    sync(&mut world, TRADER);
-    pass_blocks(&mut world, 10);
-    modify_app(&mut world);
-    assert_eq!(gain_by_unaccepted(&mut world, 0, PRICE), 0, "a suspended wallet is paid");
 }

@@ -158,6 +158,24 @@ fn a_balance_at_a_relay_that_has_ended_counts_no_more() {
     assert!(is_held(&mut world, 0, 1, 1));
 }
 
+/// Only the relay that has reported an open channel can report its end.
+#[test]
+#[should_panic = "her balance counts twice"]
+fn a_balance_counts_no_more_once_its_channel_has_closed_while_its_relay_is_down() {
+    let (mut world, _operator) = market(Shape::default());
+    let twin = super::start_fresh_copy(&mut world, 1, RelayId(0));
+    super::open_with_new_coin(&mut world, twin);
+    world.run_for(3000);
+    world.end_twin(1);
+    world.kill_relay(1);
+    world.close(1).unwrap();
+    world.wake(1);
+    let has_moved = |it: &World| it.wallet(1).relay() == RelayId(0) && in_channel(it, 1) > 0;
+    assert!(world.run_until(900_000, has_moved));
+    world.run_for(200_000);
+    assert!(in_channel(&world, 1) > MOST / 2, "her balance counts twice");
+}
+
 /// Phone 1 has slept while its relay was abandoned, and passes went on.
 fn after_an_abandonment() -> (World, Operator) {
     let mut world = World::new(Shape::default());

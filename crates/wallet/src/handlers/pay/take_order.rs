@@ -45,8 +45,8 @@ impl TakeOrderHandler<'_> {
         if is_short && self.spend_coins().pays_out_beside_channel(amount, to) {
             return self.spend_coins().pay_out(Some(amount), to);
         }
-        let spendable =
-            spendable + if is_short { OwnCoin::sum(&largest(&self.funds.coins)) } else { 0 };
+        let coins = || self.money().whole_coins(&largest(&self.funds.coins), needed);
+        let spendable = spendable + if is_short { OwnCoin::sum(&coins()) } else { 0 };
         if amount == 0 || needed > spendable {
             return Err(FundsError::Funds { needed, spendable });
         }

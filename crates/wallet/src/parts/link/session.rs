@@ -1,5 +1,6 @@
 //! What lasts as long as one conversation. Each concern owns its part.
 
+use tallyfern_wire::Amount;
 use tallyfern_wire::frame::Frames;
 use tallyfern_wire::phone::{ChannelStatus, MAX_EARLY_OFFERS, ToRelay};
 
@@ -39,6 +40,8 @@ pub(crate) struct Session {
     owes_ready: bool,
     /// The relay may have news later that this session cannot have acknowledged.
     expects_news: bool,
+    /// What the day's sum of the relay's last `Allowance` lacks.
+    pub saved_since_allowance: Amount,
     pub offers: Offers,
     pub promises: Promises,
     pub lookups: Lookups,

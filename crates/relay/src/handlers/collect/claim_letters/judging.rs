@@ -26,7 +26,13 @@ impl ClaimLettersHandler<'_> {
             });
             match self.limits().check_sale(phone, (amount, backed_at), goods) {
                 None => notes.iter().for_each(|it| self.mail.pass_note((phone, it.hash))),
-                Some(barrier) => self.put_sale_aside(connection, &notes, amount, barrier),
+                Some(barrier) => {
+                    // Her lost phone's sales can be more than fit, and she can make room for them all.
+                    if self.limits().may_be_accepted(phone, (amount, backed_at), goods) {
+                        self.sessions[&connection].tell(&ToPhone::SaleWaits(amount));
+                    }
+                    self.put_sale_aside(connection, &notes, amount, barrier)
+                }
             }
         }
     }

@@ -12,7 +12,13 @@ use crate::parts::passes::limit_of_sales;
 impl KeepPassesHandler<'_> {
     pub(super) fn tell(&mut self, connection: ConnectionId) {
         let (phone, directory) = (self.sessions[&connection].phone(), &self.settings.directory);
-        let Some(record) = self.members.passes().record(&phone, directory) else { return };
+        let Some(record) = self.members.passes().record(&phone, directory) else {
+            // Its last relay may have told it of a limit, before passes went off.
+            if directory.has_tiers() && directory.pass_rules().is_none() {
+                self.sessions[&connection].tell(&ToPhone::SalesLimit(Amount::MAX));
+            }
+            return;
+        };
         let (limit, mut leeway) =
             (limit_of_sales(record.entry.pass, directory), record.leeway().clone());
         leeway.on_told(limit, || self.limits().balance(phone, record));
@@ -27,12 +33,14 @@ impl KeepPassesHandler<'_> {
         if let Some(allowance) = self.limits().allowance(phone) {
             self.sessions[&connection].tell(&ToPhone::Pass(allowance));
         }
+        self.sessions[&connection].tell(&ToPhone::SalesLimit(limit));
     }
 
     /// For a phone that has been greeted. A sale that was put aside may pass now.
     pub(super) fn tell_news(&mut self, connection: ConnectionId) {
         self.tell(connection);
         let session = self.sessions.touch(connection).expect("it was just told");
+        session.await_answer_to_limit();
         for note in self.mail.of(session.phone()).filter(|it| it.unjudged.is_some()) {
             if note.is_idle() && !session.shown().knows(note.letter.face) {
                 session.shown_mut().queue(note.rank());
@@ -40,16 +48,33 @@ impl KeepPassesHandler<'_> {
         }
     }
 
-    /// Nobody collects without this, so no app can put the hearing off and still be paid.
+    /// The phone has answered its greeting, or news of its limit.
+    pub fn on_answer(&mut self, connection: ConnectionId) {
+        if self.sessions[&connection].on_limit_answered() {
+            self.count_as_heard(connection);
+        }
+    }
+
+    /// Nobody collects without this, so an app that withholds its answers gains no more than by sleeping.
     pub fn on_step(&mut self, connection: ConnectionId, state: StateNumber) {
+        let session = &self.sessions[&connection];
+        let follows = |tag| self.members.passes().follows_news(&session.phone(), (tag, state));
+        if session.has_unheard_limit() && session.tag().is_some_and(follows) {
+            self.count_as_heard(connection);
+        }
+    }
+
+    /// A copy of the wallet that lacks its channel is not the one that accepts its sales.
+    fn count_as_heard(&mut self, connection: ConnectionId) {
         let session = &mut self.sessions[&connection];
-        let is_due = session.has_unheard_limit() && self.chain.is_fresh(self.context.now_ms);
-        // The relay that has backed a note may have seen later blocks than this one.
-        let height =
-            self.chain.height() + self.chain.distance_blocks(self.settings) + SETTLE_BLOCKS;
-        if let Some(tag) = session.tag().filter(|_| is_due)
-            && self.members.passes_mut().on_step(&session.phone(), (tag, state), height)
+        if session.has_unheard_limit()
+            && session.tag().is_some()
+            && self.chain.is_fresh(self.context.now_ms)
         {
+            // The relay that has backed a note may have seen later blocks than this one.
+            let height =
+                self.chain.height() + self.chain.distance_blocks(self.settings) + SETTLE_BLOCKS;
+            self.members.passes_mut().on_heard(&session.phone(), height);
             session.on_limit_heard();
         }
     }

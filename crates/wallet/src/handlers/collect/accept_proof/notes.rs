@@ -35,8 +35,7 @@ impl AcceptProofHandler<'_> {
             return Err(if is_reserved { AcceptError::OtherKey } else { over_cap }.into());
         }
         // Its relay holds it to the limit that the lost phone had heard of.
-        let has_forgotten_pass = self.recovery.generation > 0 && self.funds.allowance.is_none();
-        if has_forgotten_pass && self.directory.pass_rules().is_some() {
+        if self.recovery.generation > 0 && !self.money().knows_limit_of_sales() {
             return Err(AcceptError::NotReady.into());
         }
         let awaited = unconfirmed.saturating_add(self.accepted.awaited(self.incoming, true));

@@ -234,7 +234,14 @@ impl OfferPaymentHandler<'_> {
     }
 
     pub fn mark_saved(&mut self, hash: &PaymentHash) {
-        self.effects.emit_all(self.outgoing.save(hash, self.directory.margins));
+        let saved = self.outgoing.save(hash, self.directory.margins);
+        // A greeting's allowance counts what an earlier link has offered.
+        if let Some(session) = self.link.session_mut().filter(|it| it.is_welcomed())
+            && let Some(sent) = self.outgoing.get(hash).filter(|_| saved.is_some())
+        {
+            session.saved_since_allowance += sent.face.amount;
+        }
+        self.effects.emit_all(saved);
     }
 
     pub fn on_rejected(&mut self, hash: PaymentHash, reason: Rejection) {
