@@ -44,7 +44,8 @@ impl MoneyQuery<'_> {
         }
         let mut fitting = self.whole_coins(&coins, 0);
         if room - i128::from(OwnCoin::sum(&fitting)) >= self.least_part().into() {
-            let mut others = coins.into_iter().filter(|it| fitting.iter().all(|own| own.coin != it.coin));
+            let mut others =
+                coins.into_iter().filter(|it| fitting.iter().all(|own| own.coin != it.coin));
             let part = others.find(|it| it.coin.amount >= 2 * LEAST_PART);
             fitting.extend(part);
         }
@@ -55,7 +56,8 @@ impl MoneyQuery<'_> {
     pub fn whole_coins(&self, coins: &[OwnCoin], leaving: Amount) -> Vec<OwnCoin> {
         let Some(room) = self.room_for_money() else { return coins.to_vec() };
         let mut room = room.max(0) as u128 + u128::from(leaving);
-        let fits = |it: &OwnCoin| room.checked_sub(it.coin.amount.into()).map(|it| room = it).is_some();
+        let fits =
+            |it: &OwnCoin| room.checked_sub(it.coin.amount.into()).map(|it| room = it).is_some();
         coins.iter().copied().filter(fits).collect()
     }
 

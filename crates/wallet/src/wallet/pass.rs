@@ -87,7 +87,8 @@ impl Wallet {
         let others = others.filter(|it| !is_same_payee(it.payee, wish.payee));
         let (needed, taken) = (lacking(wish), others.map(lacking).sum());
         let is_fresh = self.parts.link.session().is_some_and(|it| it.is_welcomed());
-        let fits = self.left_of_day(is_fresh).is_none_or(|left| needed <= left.saturating_sub(taken));
+        let fits =
+            self.left_of_day(is_fresh).is_none_or(|left| needed <= left.saturating_sub(taken));
         fits.then_some(()).ok_or(PurseError::Pass(Rejection::DayLimit))
     }
 
