@@ -12,6 +12,7 @@ import market_lies
 import replaced
 import trials_operator
 import trials_outages
+import trials_passes
 import trials_restores
 import trials_sales
 from scripts import MARGIN
@@ -29,6 +30,7 @@ TRIALS = {
     "restores": trials_restores.TRIALS,
     "sales": trials_sales.TRIALS,
     "hung-servers": trials_outages.TRIALS,
+    "passes": trials_passes.TRIALS,
     "treasury": trials_operator.TRIALS,
 }
 

@@ -69,6 +69,9 @@ PROMISES = {
     "Q59": "status tells of a problem",
     "Q60": "an operator can look a payment up",
     "Q66": "a refusal means that no money has moved",
+    "Q70": "a number is paid to its owner",
+    "Q71": "a pass's limits hold, and stop nothing that fits",
+    "Q72": "a suspended wallet gets nothing new, and can withdraw",
 }
 
 

@@ -173,12 +173,6 @@ fn a_balance_counts_no_more_once_its_channel_has_closed_while_its_relay_is_down(
     let has_moved = world.run_until(400_000, |it| {
         in_channel(it, 1) > MOST / 2 && it.wallet(1).relay() == RelayId(0)
     });
-    eprintln!(
-        "{:?} {:?} {:?}",
-        world.wallet(1).relay(),
-        world.wallet(1).balance(),
-        world.events(1).rev().take(6).collect::<Vec<_>>()
-    );
     assert!(has_moved || world.wallet(1).balance().on_chain > MOST / 2, "her close has not paid");
     assert!(has_moved, "her balance counts twice");
 }
