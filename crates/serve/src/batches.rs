@@ -284,8 +284,7 @@ pub fn put(
     }
     let is_same = phone.store().is_same_batch(id)?;
     if is_same == Some(false) {
-        let cause = "this key was used before, for a batch with other payees, amounts or memos";
-        return Err(Refusal::new(Code::KeyTaken, cause));
+        return Err(doubts::other_batch(&kept.report(phone.store(), key.clone(), false)?));
     }
     let is_unrecorded = known.is_none() && is_same.is_none();
     let mut before = kept.report(phone.store(), key.clone(), is_unrecorded)?;
