@@ -40,6 +40,12 @@ impl Relay {
         request.map_or(Ok(()), |it| self.parts.open_channel().on_phone_request(it))
     }
 
+    /// The phone has read its greeting, and so its pass.
+    pub(super) fn on_phone_ready(&mut self, connection: ConnectionId) {
+        self.parts.sessions[&connection].on_ready(self.parts.context.now_ms);
+        self.parts.keep_passes().on_answer(connection);
+    }
+
     /// Its pass comes first, as the step may save payments.
     pub(super) fn on_phone_step(
         &mut self,
