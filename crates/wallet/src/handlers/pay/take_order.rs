@@ -34,6 +34,7 @@ impl TakeOrderHandler<'_> {
 
     pub fn withdraw(&mut self, amount: Amount, to: VerifyKey) -> Result<(), FundsError> {
         self.ownership.check_writer()?;
+        (amount > 0).then_some(()).ok_or(FundsError::Amount)?;
         if self.has_only_coins() {
             return self.spend_coins().pay_out(Some(amount), to);
         }
@@ -45,9 +46,9 @@ impl TakeOrderHandler<'_> {
         if is_short && self.spend_coins().pays_out_beside_channel(amount, to) {
             return self.spend_coins().pay_out(Some(amount), to);
         }
-        let spendable =
-            spendable + if is_short { OwnCoin::sum(&largest(&self.funds.coins)) } else { 0 };
-        if amount == 0 || needed > spendable {
+        let coins = || self.money().whole_coins(&largest(&self.funds.coins), needed);
+        let spendable = spendable + if is_short { OwnCoin::sum(&coins()) } else { 0 };
+        if needed > spendable {
             return Err(FundsError::Funds { needed, spendable });
         }
         self.funds.take_wish(Wish::Withdraw { amount, to });
