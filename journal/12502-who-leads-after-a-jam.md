@@ -14,7 +14,7 @@ Every later run that failed had a second change of leader after the relief, whic
 That slow clock also held up a group with no leader, whose replicas asked for votes only every 5 to 7 s. They now ask every 2 to 2.5 s, and the later in turn stands back.
 
 **Now** the squeeze has 41, 43, 49 and 52, and the chain's outage had 25 just before the last change. So no run fails, but the margin is still thin.
-The rig passed on the way with no missed payment and a clean audit: seeds 4103 and 4106 as it is, 4102 and 4104 with two slow hosts, and 4105 with `--limit 10800`. No payer went untold in those.
+The rig passed on the way with no missed payment and a clean audit: seeds 4103 and 4106 as it is, 4102 and 4104 with two slow hosts, and 4105 with `--limit 10800`. The final code passed seed 4107 with two slow hosts, and 4108, whose first run had no verdict as a build took the phones' core. No payer went untold in any of those.
 
 **Cost.** A leader that dies in a lasting jam is replaced after 10 s. One that alone lacks the chain stays for up to 6 s more after an outage that all shared.
 

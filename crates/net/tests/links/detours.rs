@@ -135,7 +135,7 @@ async fn a_follower_that_has_refused_is_asked_for_a_detour_as_soon_as_that_is_du
     let wall = Middlebox::start(&leader.node.address, Tcp::Vanishes, |_, _| false).await;
     echo(leader.node);
     let (mut phone, dial) =
-        (Node::client(), dial_to(&[&wall.address, &follower.node.address], limits));
+        (Node::client(), dial_to(&[&wall.address, &wall.address, &follower.node.address], limits));
     let outlook = Outlook { round_trip: Duration::from_secs(3), ..Outlook::default() };
     let connection = phone.board.dial_by_datagram(dial, outlook);
     assert_eq!(phone.frame(connection).await, b"welcome");
