@@ -2,17 +2,19 @@
 
 use raft::{ProgressState, StateRole};
 
+use super::doors::Door;
 use super::election::{ELECTION_TICKS, MAX_WRITE_TICKS, TICK};
-use super::fitness::{Cause, Fitness, Rest, SLOW_MS, Vitals};
+use super::fitness::{Cause, ENOUGH_MILLICORES, Fitness, Rest, SLOW_MS, Vitals};
 use super::{Machine, raft_id};
 
 /// For how long an owner may give no sign of life.
 const OWNER_TICKS: u64 = 300;
 /// For how long a cause must hold. A link that has come back for all is seen by each within this.
 const PATIENCE_TICKS: u64 = 30;
-/// In a jam, one lucky answer of the chain makes an heir seem better for two seconds. While a replica
-/// is missing, one that has had a slow answer within this time must stay better for as long.
-const LUCK_TICKS: u64 = 120;
+/// In a jam, who has last heard the chain is a matter of luck. So an heir is judged by its slowest
+/// answer in so many seconds, and a leader by its latest.
+const LUCK_SECONDS: usize = 6;
+const TICKS_A_SECOND: u64 = 20;
 /// A leader whose disk alone stalls leaves once that has cost its phones as much as a move would.
 const STALLED_TICKS: u64 = 24;
 /// A disk that takes less than this has no share in another's stall.
@@ -29,7 +31,7 @@ const ORDER_SPREAD_TICKS: u64 = 1200;
 /// site can leave one machine with far more than its share.
 const HOMING_TICKS: (u64, u64) = (200, 400);
 /// In a jam every machine seems busy or far, and a move would add all its phones' dials. A leader
-/// then bears those, and a slow chain, for this long, or up to twice that.
+/// then bears those, and a slow chain, for this long, or up to twice that, unless its heir has room.
 const JAM_TICKS: u64 = 1200;
 /// While a replica is missing, the machines that are left have its work too, and all are busy. A
 /// leader then bears a lack of CPU or a slow chain this many times as long.
@@ -44,6 +46,8 @@ const FORGIVEN_AFTER_TICKS: u64 = 2 * 60 * 60 * 20;
 #[derive(Default)]
 pub(super) struct Succession {
     vitals: Vitals,
+    /// The chain's longest time in each second, the latest first.
+    chain_ms: [u32; LUCK_SECONDS],
     jammed_since_tick: Option<u64>,
     /// The last that a leader said, which outlasts its silence.
     leader_has_time: bool,
@@ -160,9 +164,6 @@ impl Machine {
 
     pub(super) fn hear_fitness(&mut self, peer: usize, fitness: Fitness) {
         self.peers[peer].fitness = Some((fitness, self.ticks));
-        if fitness.vitals.chain_ms >= SLOW_MS {
-            self.peers[peer].slow_chain_tick = Some(self.ticks);
-        }
     }
 
     /// What `peer` has just said of itself.
@@ -172,7 +173,7 @@ impl Machine {
     }
 
     pub(super) fn leaders_fitness(&self) -> Option<Fitness> {
-        let leader = (self.node.raft.leader_id as usize).checked_sub(1)?;
+        let leader = self.leader()?;
         if leader == self.index { Some(self.fitness) } else { self.fitness_of(leader) }
     }
 
@@ -182,7 +183,19 @@ impl Machine {
         self.fitness_of(peer).or(last.filter(|_| self.fitness.vitals.hosts_ms.is_some()))
     }
 
+    /// As the others are to judge this replica.
+    fn vitals_at_worst(&mut self) -> Vitals {
+        let Succession { vitals, chain_ms, .. } = &mut self.succession;
+        if self.ticks.is_multiple_of(TICKS_A_SECOND) {
+            chain_ms.rotate_right(1);
+            chain_ms[0] = 0;
+        }
+        chain_ms[0] = chain_ms[0].max(vitals.chain_ms);
+        Vitals { chain_ms: chain_ms.iter().copied().fold(0, u32::max), ..*vitals }
+    }
+
     pub(super) fn tick_succession(&mut self) {
+        let vitals = self.vitals_at_worst();
         if let Some(leader) = self.leaders_fitness() {
             self.succession.leader_has_time = leader.vitals.has_time;
         }
@@ -195,8 +208,9 @@ impl Machine {
             disk_ms: in_ms(self.syncs.at_worst(self.write_ticks())),
             remoteness: self.remoteness(),
             stretch: self.own_stretch(),
-            vitals: succession.vitals,
+            vitals,
             leaves_for: under_way.map(|it| it.cause),
+            door: Door::Unknown,
         };
         if self.ticks.is_multiple_of(LAG_TICKS) {
             self.succession.committed = [succession.committed[1], raft.raft_log.committed];
@@ -224,8 +238,6 @@ impl Machine {
         };
         let (order_patience, order_spread) =
             best.filter(is_steady).map_or((ORDER_TICKS, ORDER_SPREAD_TICKS), |_| HOMING_TICKS);
-        let slow_chain_tick = best.and_then(|(_, heir)| self.peers[heir].slow_chain_tick);
-        let may_be_lucky = slow_chain_tick.is_some_and(|tick| now - tick < LUCK_TICKS);
         let stalls_alone = self.lone_stall_ticks().is_some();
         let own_turn_ticks = (PATIENCE_TICKS + self.run % SPREAD_TICKS) * patience;
         let Succession { trouble_ticks, order_ticks, rest, rests, .. } = &mut self.succession;
@@ -234,14 +246,15 @@ impl Machine {
             *ticks = ticks.saturating_add_signed(if is_for_order == Some(counts) { 1 } else { -1 });
         }
         let Some((cause, heir)) = best else { return };
+        // A follower that is jammed itself says that it has no CPU.
+        let has_room = |cause| cause == Cause::BusyMachine && heirs_millicores >= ENOUGH_MILLICORES;
         let is_due = match cause {
             Cause::Order => *order_ticks >= order_patience + self.run % order_spread,
             Cause::BusyMachine | Cause::Distance | Cause::SlowChain
-                if self.fitness.vitals.is_jammed =>
+                if self.fitness.vitals.is_jammed && !has_room(cause) =>
             {
                 *trouble_ticks >= JAM_TICKS + self.run % JAM_TICKS
             }
-            Cause::NoChain if !is_whole && may_be_lucky => *trouble_ticks >= LUCK_TICKS,
             Cause::BusyMachine => *trouble_ticks * u64::from(haste) >= own_turn_ticks,
             Cause::SlowChain if !is_whole => *trouble_ticks >= own_turn_ticks,
             Cause::OldDirectory | Cause::Damage => true,
@@ -272,20 +285,20 @@ impl Machine {
         let raft = &self.node.raft;
         let lasting_ticks = || self.syncs.at_best(self.write_ticks());
         let disk_ms = in_ms(self.lone_stall_ticks().unwrap_or_else(lasting_ticks));
-        let own = Fitness { disk_ms, ..self.fitness };
+        let own =
+            Fitness { disk_ms, vitals: self.own_vitals(), door: self.own_door(), ..self.fitness };
         let may_leave = !own.is_resting || self.succession.rest.0 == raft.term;
         let weigh = |peer: usize| {
             let progress = raft.prs().get(raft_id(peer))?;
             let takes_part = progress.state == ProgressState::Replicate && !self.is_uncounted(peer);
             let heir = self.heirs_fitness(peer).filter(|_| takes_part)?;
+            let heir = Fitness { door: self.heirs_door(peer), ..heir };
             let disk_ms = |it| self.fitness_of(it).map_or(u32::MAX, |it| it.disk_ms);
             let rest = Rest::of(self.voting_others().filter(|&it| it != peer).map(disk_ms));
-            let cause = own.yields_to(&heir, peer < self.index, rest)?;
-            // In a congested network, who has last heard the chain is a matter of luck.
-            let is_luck = matches!(cause, Cause::NoChain | Cause::SlowChain)
-                && heir.vitals.chain_ms >= SLOW_MS
-                && self.peers[peer].distance.stretch(self.ticks) > 1;
-            (!is_luck).then_some(())?;
+            let (rank, cause) = own.yields_to(&heir, peer < self.index, rest)?;
+            let shares_trouble = heir.vitals.chain_ms >= SLOW_MS && !self.has_prompt_link(peer);
+            (!shares_trouble || !matches!(cause, Cause::NoChain | Cause::SlowChain))
+                .then_some(())?;
             // Commits wait while an heir catches up, which costs nothing if nobody is served.
             (cause == Cause::NoChain || progress.matched >= self.recently_committed())
                 .then_some(())?;
@@ -294,9 +307,10 @@ impl Machine {
                 Cause::BusyMachine => u32::MAX - heir.vitals.millicores,
                 _ => heir.wait_ms(&own, rest),
             };
-            (may_leave || cause.is_urgent()).then_some((cause, drawback, peer))
+            let order = (rank, heir.door == Door::Shut, drawback);
+            (may_leave || cause.is_urgent()).then_some((order, (cause, peer)))
         };
-        self.others().filter_map(weigh).min().map(|(cause, _, peer)| (cause, peer))
+        self.others().filter_map(weigh).min_by_key(|&(order, _)| order).map(|(_, best)| best)
     }
 
     /// Proposals wait until `heir` leads. It has 5 s after the last commit to catch up, and 5 s to
@@ -321,8 +335,8 @@ impl Machine {
     /// Raft gives up a hand-over after one election's time, which is too short for a slow disk. And
     /// an entry proposed after that would cost the heir its election.
     pub(super) fn tick_leader(&mut self) {
+        let (now, lacks_chain) = (self.ticks, self.own_vitals().lacks_chain());
         let (raft, under_way) = (&mut self.node.raft, &mut self.succession.under_way);
-        let (now, lacks_chain) = (self.ticks, self.fitness.vitals.lacks_chain());
         *under_way = under_way.take().and_then(|mut it| {
             let progress = raft.prs().get(it.heir)?;
             let has_all = progress.matched == raft.raft_log.last_index();
