@@ -25,8 +25,17 @@ The trace showed an older fault: a reveal with no gate shared its frame with a d
 
 The diary's own page was not used. It goes to another group, and on a slow link it waits behind earlier pages.
 
+**What a second independent test found.** The first three came with this fix.
+
+| Find | How it stands |
+| --- | --- |
+| A docket that went ahead of a reveal with no gate was opened with the session's last such reveal. An order was then shown as paid on another payment's verdict | Such a docket follows its reveal again. `no_docket_goes_ahead_of_a_reveal_with_no_gate` |
+| Heralds took the end of every short wake, so eight orders were never revealed, and were refunded | Only a claim's first wake sends anything ahead. `heralds_keep_a_reveal_from_one_wake_at_most` |
+| A herald with no reveal, a restore and an exit leave a line that says *elsewhere*. The order then declines every buyer, and a later collection has a second line | Open. The wallet cannot tell this from a payment that was delivered |
+| In wakes that are too short for all dockets, delivered orders stay pending | Open. A small docket should go first and alone |
+
 **Cost.** A claim with a payment for an order sends one more page, of about 650 bytes on the link. It adds no round trip. Other claims are unchanged.
 
-**What is left.** A relay can drop a herald, and towers with no shared room refuse it. The page that follows the reveal is then the first to tell of the payment, as before. A relay of 0.9.0 skips heralds.
+**What is left.** A wake that is cut in mid-herald leaves that claim with none. A relay can drop a herald, and towers with no shared room refuse it. The page that follows the reveal is then the first to tell of the payment, as before. A relay of 0.9.0 skips heralds.
 
 **Test.** `an_order_is_paid_once_though_its_trader_and_her_relay_are_lost_right_after_her_reveal`.

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use tallyfern_wire::diary::{DiaryPage, PageUpload};
-use tallyfern_wire::docket::{Docket, DocketPage, GatedPage};
+use tallyfern_wire::docket::{Docket, DocketPage, GatedPage, NO_UPLOAD};
 use tallyfern_wire::envelope::Attestation;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::{GroupId, PaymentHash, TowerId};
@@ -63,10 +63,11 @@ impl WritePagesHandler<'_> {
 
     fn hand_dockets_over(&mut self, reveal: SentReveal, session: LinkId) {
         let SentReveal { request: upload, group, key, payments } = reveal;
-        let has_bill = |hash| self.incoming.get(hash).is_some_and(|it| it.bill().is_some());
-        // A herald proves no delivery. But a slow link may not last until a reveal behind its dockets.
-        let goes_first = payments.iter().any(has_bill) && self.link.slow_round_trip_ms().is_none();
-        self.send_heralds(&payments, (group, session));
+        // A herald proves no delivery. But a slow link may not last until a reveal behind its dockets,
+        // and the relay would open those of a reveal with no gate with the last such reveal.
+        let goes_first = self.send_heralds(&payments, (group, session))
+            && self.link.slow_round_trip_ms().is_none()
+            && upload != NO_UPLOAD;
         let mut end = 0;
         for part in self.split(&payments).into_iter().take(AT_ONCE) {
             let places = (end, end + part.0.len() as u16);
@@ -84,10 +85,17 @@ impl WritePagesHandler<'_> {
     }
 
     /// They go ahead of the reveal and to its towers, so each tower that opens that has had them.
-    fn send_heralds(&mut self, payments: &[PaymentHash], to @ (group, _): (GroupId, LinkId)) {
+    /// Only one wake tries that, or wakes that are too short for both would never bring the reveal.
+    /// Tells whether it has sent any.
+    fn send_heralds(
+        &mut self,
+        payments: &[PaymentHash],
+        to @ (group, _): (GroupId, LinkId),
+    ) -> bool {
+        let is_trying = self.diary_calls.filing.awaits_heralds();
         let claims = payments.iter().filter_map(|hash| self.incoming.numbered(hash));
-        let claims = Vec::from_iter(claims.filter(|it| !self.diary.is_heralded(it.0)));
-        let Some(last) = claims.iter().map(|it| it.0).max() else { return };
+        let claims = Vec::from_iter(claims.filter(|it| is_trying || !self.diary.is_heralded(it.0)));
+        let Some(last) = claims.iter().map(|it| it.0).max() else { return false };
         let mut sent = Vec::new();
         for entries in herald::all_of(claims.into_iter(), &self.docket_entry(Vec::new())) {
             let ids = self.diary.take_docket_ids(self.diary_calls.filing.open_ids());
@@ -99,7 +107,12 @@ impl WritePagesHandler<'_> {
             let herald = Docket { request, group, page: DocketPage::Open(signed) };
             self.link.talk().say_wrapped_first(&ToRelay::Docket(herald.into()));
         }
-        self.diary_calls.filing.await_heralds(sent, last);
+        let has_sent = !sent.is_empty();
+        if has_sent {
+            self.diary.note_heralded(last);
+        }
+        self.diary_calls.filing.await_heralds(sent);
+        has_sent
     }
 
     /// For a page that the relay files with no limit of time. Gives its request.
@@ -232,7 +245,7 @@ impl WritePagesHandler<'_> {
         let filing = &mut self.diary_calls.filing;
         match result {
             Some(Result::Stored(page, ..)) if filing.is_herald(page) => {
-                filing.on_herald_stored(page).inspect(|&last| self.diary.note_heralded(last));
+                filing.on_herald_stored(page);
             }
             Some(Result::Stored(page, ..)) => {
                 if !filing.is_in_diary() {

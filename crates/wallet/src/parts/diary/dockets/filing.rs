@@ -28,8 +28,8 @@ pub(crate) struct Filing {
     /// Towers have no room for dockets, so these are pages of the diary, which has room of its own.
     is_in_diary: bool,
     next_sealing_ms: u64,
-    /// Those of the last reveal that towers have yet to store, and the number of its last payment.
-    heralds: (Vec<PageId>, u64),
+    /// Those of the last reveal that towers have yet to store.
+    heralds: Vec<PageId>,
 }
 
 struct OpenDocket {
@@ -53,7 +53,7 @@ impl Default for Filing {
             open: BTreeMap::new(),
             is_in_diary: false,
             next_sealing_ms: 0,
-            heralds: Default::default(),
+            heralds: Vec::new(),
         }
     }
 }
@@ -89,20 +89,21 @@ impl Filing {
         }
     }
 
-    pub fn await_heralds(&mut self, pages: Vec<PageId>, last: u64) {
-        let (earlier, _) = std::mem::replace(&mut self.heralds, (pages, last));
+    pub fn await_heralds(&mut self, pages: Vec<PageId>) {
+        let earlier = std::mem::replace(&mut self.heralds, pages);
         earlier.into_iter().for_each(|it| self.courier.forget(it));
     }
 
-    pub fn is_herald(&self, id: PageId) -> bool {
-        self.heralds.0.contains(&id)
+    pub fn awaits_heralds(&self) -> bool {
+        !self.heralds.is_empty()
     }
 
-    /// With the last of them, gives the number of their reveal's last payment.
-    pub fn on_herald_stored(&mut self, id: PageId) -> Option<u64> {
-        let (pages, last) = &mut self.heralds;
-        pages.retain(|&it| it != id);
-        pages.is_empty().then_some(*last)
+    pub fn is_herald(&self, id: PageId) -> bool {
+        self.heralds.contains(&id)
+    }
+
+    pub fn on_herald_stored(&mut self, id: PageId) {
+        self.heralds.retain(|&it| it != id);
     }
 
     /// Gives its payments.

@@ -14,7 +14,7 @@ pub(crate) struct Shelf {
     /// The earliest docket that tells of some payments, and the diary's page that follows what
     /// it tells. That is `None` until those entries are sealed.
     needed: VecDeque<(PageId, Option<PageId>)>,
-    /// A repeated reveal needs no herald for a payment with a lower number.
+    /// Each payment with a lower number has had its wake for a herald.
     first_unheralded: u64,
 }
 
