@@ -127,13 +127,22 @@ class MarketJudge:
         same = (it for it in self.sales if it["trader"] == sale["trader"] and it is not sale)
         return [it for it in same if sale["order"] and it["order"] == sale["order"]]
 
+    def may_lack_float(self, trader: str, end: float) -> bool:
+        """Each sync fills her float, and only a sale or a new channel takes from it."""
+        calls = (it for it in self.record["calls"] if it["user"] == trader and it["code"] == 0)
+        syncs = (it["start"] for it in calls if it["args"][0] == "sync" and it["end"] <= end)
+        since = max(syncs, default=0)
+        sales = (it for it in self.sales if it["trader"] == trader and it["way"] == "open")
+        has_sold = any(since <= show["end"] <= end for it in sales for show in acceptances(it))
+        return has_sold or self.moved(trader, ("close", "handover", *RESTORES), since, end)
+
     def is_rightly_refused(self, sale: Line, show: Line) -> bool:
         trader, end, is_in_notes = sale["trader"], show["end"], sale["way"] in ("open", "bound")
         causes = {
             "too little time": sale["way"] == "short",
             "collected already": self.received(sale) > 0,
             "cap of": sale["way"] == "open",
-            "has promised": sale["way"] == "open",
+            "has promised": sale["way"] == "open" and self.may_lack_float(trader, end),
             "its order has": any(it["start"] < end for it in self.rivals(sale)),
             "restore": self.moved(trader, RESTORES, 0 if is_in_notes else sale["start"], end),
             "no channel": self.moved(trader, ("close", *RESTORES), end - 30, end),

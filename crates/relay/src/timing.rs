@@ -186,6 +186,8 @@ pub(crate) const SHORTAGE_BLOCKS: Height = 15;
 pub(crate) const REJECTION_BLOCKS: Height = 35;
 /// Long enough for an offer that waits for credit to be looked at again, and for a peer to answer.
 pub(crate) const CREDIT_HELD_MS: u64 = 3 * INQUIRY_MS;
+/// So long an offer waits for a peer's word on credit. That outlasts a failover and a lost site.
+pub(crate) const CREDIT_PATIENCE_MS: u64 = 20_000;
 /// A payee's relay that has not answered for an offer in this long is asked again.
 pub(crate) const INQUIRY_MS: u64 = 1000;
 /// How long a coin is kept for the transaction that splits it.

@@ -247,10 +247,11 @@ impl Purse {
     }
 }
 
-/// With no coverage the cap is stored all the same, and the next sync asks the relay for its float.
+/// A lower cap needs no coverage. A higher one is stored with none too, and the next sync asks for its float.
 pub async fn set_cap(mut online: Online<'_>, cap: &TypedAmount) -> anyhow::Result<()> {
-    online.phone.set_note_cap(online.printer.worth(cap)?)?;
-    if online.phone.wallet().note_float() != online.phone.wallet().note_cap() {
+    let (old, cap) = (online.phone.wallet().note_cap(), online.printer.worth(cap)?);
+    online.phone.set_note_cap(cap)?;
+    if cap >= old && online.phone.wallet().note_float() < cap {
         online.until(Needs::RelayAndChain, Phone::is_up_to_date).await?.ok();
         online.finish().await;
     }

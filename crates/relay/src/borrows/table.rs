@@ -51,7 +51,7 @@ handler! {
 
 handler! {
     withdraw_funds: WithdrawFundsHandler;
-    changes utxos, withdrawals;
+    changes liquidity, utxos, withdrawals;
     reads amends, chain, channels, loans, mail, payments, peers, recent, rollback;
     calls position;
 }

@@ -23,6 +23,11 @@ pub(crate) fn to_keep(duties: &Duties, channels: usize, amends: Amount) -> Amoun
     for_fees.saturating_add(for_payments).saturating_add(amends)
 }
 
+/// But for its fee.
+pub(crate) fn is_affordable(order: &WithdrawalOrder, to_keep: Amount, utxos: &UtxoPool) -> bool {
+    order.amount <= utxos.total().saturating_sub(to_keep)
+}
+
 /// Of these coins, whichever of them the order names.
 pub(crate) fn most_to_withdraw(mut coins: Vec<Amount>, to_keep: Amount) -> Amount {
     let worth =
@@ -53,6 +58,7 @@ impl Withdrawals {
         let offered: Table<(), Transaction> = Table::load(state, Prefix::OfferedWithdrawal)?;
         let named = settings.withdrawal().map(|order| order.coin);
         offered.get(&()).into_iter().flat_map(inputs).chain(named).for_each(|it| utxos.reserve(it));
+        utxos.set_leaving(offered.get(&()));
         Ok(Self { orders: Table::load(state, Prefix::Withdrawals)?, offered, tended_at: None })
     }
 
@@ -68,7 +74,7 @@ impl Withdrawals {
     pub fn tend(
         &mut self,
         (order, height): (Option<&WithdrawalOrder>, Height),
-        to_keep: impl FnOnce() -> Amount,
+        to_keep: Amount,
         utxos: &mut UtxoPool,
         recent: &Recent,
     ) -> Option<Transaction> {
@@ -86,6 +92,7 @@ impl Withdrawals {
         let stands = |tx| order.is_some_and(|it| it.is_paid_by(tx)) && inputs(tx).all(is_own);
         if self.offered.get(&()).is_some_and(|tx| !stands(tx)) {
             let freed = self.offered.remove(&())?;
+            utxos.set_leaving(None);
             inputs(&freed)
                 .filter(|&it| !recent.is_awaited_by_undone(it))
                 .for_each(|it| utxos.release(it));
@@ -93,10 +100,11 @@ impl Withdrawals {
         let order = order?;
         utxos.reserve(order.coin);
         if self.offered.get(&()).is_none() {
-            self.offered.insert((), sign(order, to_keep(), utxos)?);
+            self.offered.insert((), sign(order, to_keep, utxos)?);
             let mut rivals = self.orders.remove(&order.coin).unwrap_or_default();
             rivals.extend((!rivals.contains(order)).then_some(order));
             self.orders.insert(order.coin, rivals);
+            utxos.set_leaving(self.offered.get(&()));
             tracing::info!(order.amount, "withdrawing");
         }
         let tx = self.offered.get(&())?;

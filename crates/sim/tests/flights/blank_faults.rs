@@ -385,23 +385,31 @@ fn an_image_from_before_the_wake_gets_every_payment() {
 }
 
 #[test]
-fn a_sale_in_notes_that_comes_meanwhile_is_paid_whole() {
-    at_every_stage(1, |scene, _| {
-        scene.lose_coverage();
-        let world = &mut scene.world;
-        world.keep_purse(PAYER, 20_000, 300, Some(PAYEE)).unwrap();
-        visit(world, PAYER);
-        let code = world.pay_from_purse(PAYER, PAYEE, 7000).unwrap();
-        world.accept_notes(PAYEE, &code).unwrap();
-        visit(world, PAYER);
-        visit(world, PAYEE);
-        let amounts = world.events(PAYEE).map(|event| match event {
-            Event::Received { amount, .. } => *amount,
-            _ => 0,
-        });
-        assert_eq!(amounts.sum::<Amount>(), scene.due as Amount * AMOUNT + 7000);
-        finish_with_no_close(world);
+fn a_sale_in_open_notes_that_comes_meanwhile_is_paid_whole() {
+    at_every_stage(1, |scene, _| sell_meanwhile(scene, None));
+}
+
+#[test]
+fn a_sale_in_bound_notes_that_comes_meanwhile_is_paid_whole() {
+    at_every_stage(1, |scene, _| sell_meanwhile(scene, Some(PAYEE)));
+}
+
+fn sell_meanwhile(scene: &mut Scene, bound_to: Option<usize>) {
+    scene.lose_coverage();
+    let world = &mut scene.world;
+    world.with_wallet(PAYEE, |it| it.set_note_cap(20_000)).unwrap();
+    world.keep_purse(PAYER, 20_000, 300, bound_to).unwrap();
+    visit(world, PAYER);
+    let code = world.pay_from_purse(PAYER, PAYEE, 7000).unwrap();
+    world.accept_notes(PAYEE, &code).unwrap();
+    visit(world, PAYER);
+    visit(world, PAYEE);
+    let amounts = world.events(PAYEE).map(|event| match event {
+        Event::Received { amount, .. } => *amount,
+        _ => 0,
     });
+    assert_eq!(amounts.sum::<Amount>(), scene.due as Amount * AMOUNT + 7000);
+    finish_with_no_close(world);
 }
 
 #[test]

@@ -41,7 +41,8 @@ pub fn a_sale_with_both_phones_offline(market: &Market) {
     market.fails(&format!("wallet accept -w carol {code}"), 1, "for another payee");
     market.fails(&accept, 1, "cap of 0.00 KES");
     market.fails(&accept, 1, "the buyer must `cancel`");
-    market.ok("wallet till -w bob --cap 6000");
+    market.ok("wallet till -w bob --cap 7000");
+    assert_eq!(market.json("wallet till -w bob --cap 6000").len(), 1, "a lower cap syncs");
     assert!(market.ok(&accept).starts_with("Funded, not confirmed: 25.51 KES \"eggs\""));
     assert_eq!(["spendable", "unconfirmed"].map(|it| market.holds("bob", it)), [before, 2551]);
     market.fails(&accept, 1, "counts only once");

@@ -28,7 +28,20 @@ impl LinkPeerHandler<'_> {
             let message = match errand {
                 Errand::Notice { .. } => payment().and_then(|it| {
                     let (notice, key) = (it.notice.clone()?, self.payments.addresses().key(&hash));
-                    Some(ToPeer::Notice { face: it.face, notice, key, marks: it.marks() })
+                    let (face, marks) = (it.face, it.marks());
+                    // A relay of 0.9.0 grants no credit, and would skip a marked one.
+                    Some(
+                        match relay == self.settings.id || self.payments.most_for(relay).is_some() {
+                            true => ToPeer::Notice { face, notice, key, marks },
+                            false => ToPeer::UnmarkedNotice(
+                                face,
+                                notice,
+                                marks.crowded,
+                                key,
+                                marks.is_note,
+                            ),
+                        },
+                    )
                 }),
                 Errand::Verdict => payment()
                     .and_then(|it| it.refund_token.as_deref())

@@ -12,9 +12,10 @@ use super::keep_cover::Fit;
 use crate::borrows::AdmitOfferHandler;
 use crate::parts::payments::{Destination, Offered, Payment};
 use crate::plan::{Cover, Outflow, Size};
+use crate::timing::{CREDIT_PATIENCE_MS, INQUIRY_MS};
 
-/// So often an offer waits for credit, before it is rejected. That outlasts a failover and a lost site.
-const MOST_INQUIRIES: u32 = 20;
+/// So often an offer waits for credit, before it is rejected.
+const MOST_INQUIRIES: u32 = (CREDIT_PATIENCE_MS / INQUIRY_MS) as u32;
 
 pub(crate) enum Admitted {
     Hold(Lock),
@@ -150,7 +151,8 @@ impl AdmitOfferHandler<'_> {
         if let Some(reason) = offer.inquiry.refusal.filter(|_| !has_credit) {
             return Err(reason);
         }
-        let may_wait = offer.inquiry.times < MOST_INQUIRIES;
+        let is_absent = |it| !has_credit && self.peers.is_long_absent(it, self.context.now_ms);
+        let may_wait = offer.inquiry.times < MOST_INQUIRIES && !creditor.is_some_and(is_absent);
         if offer.inquiry.is_behind && may_wait && creditor.is_none() {
             return Ok(Admitted::Later(offer.into(), None));
         }

@@ -42,6 +42,8 @@ pub(crate) struct Liquidity {
     renewals: RenewalPace,
     /// Channels of older kinds will soon be closed.
     is_sunset_near: bool,
+    /// A withdrawal can be paid once peers have given their idle credit back.
+    is_withdrawal_due: bool,
 }
 
 impl Default for Liquidity {
@@ -57,6 +59,7 @@ impl Default for Liquidity {
             usual_payment,
             renewals,
             is_sunset_near: false,
+            is_withdrawal_due: false,
         }
     }
 }
@@ -68,6 +71,14 @@ impl Liquidity {
 
     pub fn note_rejection(&mut self, height: Height) {
         self.short_until = height + REJECTION_BLOCKS;
+    }
+
+    pub fn note_withdrawal(&mut self, is_due: bool) {
+        self.is_withdrawal_due = is_due;
+    }
+
+    pub fn is_withdrawal_due(&self) -> bool {
+        self.is_withdrawal_due
     }
 
     pub fn is_short(&self, height: Height) -> bool {

@@ -13,7 +13,7 @@ use tallyfern_wire::{Amount, RelayId};
 
 use crate::invariants::{Broken, holds};
 use crate::store::{LoadError, Prefix, Table, stored};
-use crate::timing::{CREDIT_HELD_MS, INQUIRY_MS};
+use crate::timing::{CREDIT_HELD_MS, CREDIT_PATIENCE_MS, INQUIRY_MS};
 
 pub(crate) struct Grants {
     table: Table<RelayId, Account>,
@@ -165,7 +165,7 @@ impl Grants {
     /// No offer waits for such a peer's credit.
     pub fn ignores_recalls(&self, relay: RelayId, now_ms: u64) -> bool {
         let recalled_ms = self.talks.get(&relay).and_then(|it| it.recalled_ms);
-        recalled_ms.is_some_and(|(first_ms, _)| now_ms >= first_ms + CREDIT_HELD_MS)
+        recalled_ms.is_some_and(|(first_ms, _)| now_ms >= first_ms + CREDIT_PATIENCE_MS)
     }
 
     /// Tells whether to send one, as none is on its way.

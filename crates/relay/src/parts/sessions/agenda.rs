@@ -34,6 +34,8 @@ pub(crate) struct Agenda {
     /// Offers that wait for their payees' relays, and when those are asked again.
     inquiries: BTreeMap<PaymentHash, Offered>,
     inquire_at_ms: Option<u64>,
+    /// How often each offer had waited that the phone is to make again.
+    waited: BTreeMap<PaymentHash, u32>,
     pub(super) lookups: Lookups,
     /// Payments with an outcome, whose holds may still stand.
     pub(super) ended: BTreeSet<PaymentHash>,
@@ -55,7 +57,8 @@ pub(crate) struct Agenda {
 
 impl Agenda {
     pub fn add_offer(&mut self, offer: impl Into<Offered>) -> Result<(), Violation> {
-        let offer = offer.into();
+        let mut offer = offer.into();
+        offer.inquiry.times = self.waited.remove(&offer.face.hash).unwrap_or(0);
         require(
             self.offers.len() + self.inquiries.len() < 2 * MAX_BATCH,
             "too many offers at once",
@@ -63,6 +66,13 @@ impl Agenda {
         require(offer.is_within_limit(), "an offer is too long")?;
         self.offers.push(offer);
         Ok(())
+    }
+
+    /// Or a payer whose channel is busy would begin its wait anew for ever.
+    pub fn remember_wait(&mut self, offer: &Offered) {
+        if offer.inquiry.times > 0 && self.waited.len() < 2 * MAX_BATCH {
+            self.waited.insert(offer.face.hash, offer.inquiry.times);
+        }
     }
 
     pub fn offer_count(&self) -> usize {

@@ -69,6 +69,8 @@ pub(crate) struct UtxoPool {
     unfinal: BTreeSet<Txid>,
     /// Wide, as an older faucet made any amount for whoever asked.
     total: u128,
+    /// What a signed withdrawal takes away, while the pool has the coin that its order names.
+    leaving: Option<(OutPoint, Amount)>,
 }
 
 stored!(UtxoPool: coins);
@@ -77,9 +79,9 @@ impl UtxoPool {
     pub fn new(key: SignKey, coins: Table<OutPoint, OwnCoin>) -> Self {
         let script = coin_script(&key.public()).expect("our own key is on the curve");
         let outpoints: Vec<_> = coins.iter().map(|(outpoint, _)| *outpoint).collect();
-        let (free, reserved, fees, unfinal) = Default::default();
+        let (free, reserved, fees, unfinal, leaving) = Default::default();
         let total = worth(&coins);
-        let mut utxos = Self { key, script, coins, free, reserved, fees, unfinal, total };
+        let mut utxos = Self { key, script, coins, free, reserved, fees, unfinal, total, leaving };
         outpoints.into_iter().for_each(|outpoint| utxos.file(outpoint));
         utxos
     }
@@ -293,7 +295,18 @@ impl UtxoPool {
 
     /// What the relay has outside channels and may put into them.
     pub fn funds(&self) -> Amount {
-        self.total().saturating_sub(FEE_RESERVE)
+        let leaving = self.leaving.filter(|(coin, _)| self.coins.get(coin).is_some());
+        self.total().saturating_sub(FEE_RESERVE + leaving.map_or(0, |(_, amount)| amount))
+    }
+
+    /// For the withdrawal that is signed, if one is. Its first input is the coin of its order, and
+    /// its first output is paid out.
+    pub fn set_leaving(&mut self, withdrawal: Option<&Transaction>) {
+        self.leaving = withdrawal.map(|tx| {
+            let worth = tx.input.iter().filter_map(|it| self.worth_of(&it.previous_output));
+            let change = tx.output[1..].iter().map(|it| it.value.to_sat());
+            (tx.input[0].previous_output, worth.sum::<Amount>().saturating_sub(change.sum()))
+        });
     }
 
     /// The most room that one splice can add now.

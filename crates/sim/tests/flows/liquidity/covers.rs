@@ -1,5 +1,6 @@
 //! A payment is saved just if both relays' money covers it, beside all that they have saved.
 
+mod absent_peers;
 mod credit;
 mod failovers;
 mod floats;
@@ -10,6 +11,7 @@ mod payees;
 mod promised_twice;
 mod rooms;
 mod top_ups;
+mod withdrawals;
 
 use tallyfern_sim::{Shape, World};
 use tallyfern_wire::Amount;

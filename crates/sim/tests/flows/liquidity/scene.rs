@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tallyfern_admin::Books;
 use tallyfern_sim::{Party, Shape, World};
 use tallyfern_wallet::{Event, Expiry};
 use tallyfern_wire::crypto::Secret;
@@ -129,16 +130,20 @@ pub fn vanish_in_mid_claim(world: &mut World, payee: usize) {
     world.vanish(payee);
 }
 
+/// For all that `books` allow. Tells whether that is anything.
+pub fn order_withdrawal(world: &mut World, relay: u16, books: &Books) -> bool {
+    let Some(coin) = books.quiet_coin.filter(|_| books.withdrawable > 0) else { return false };
+    let (amount, to) = (books.withdrawable, Secret([9; 32]).coin_key().public());
+    let order = WithdrawalOrder { relay: RelayId(relay), amount, to, coin: coin.outpoint };
+    Arc::make_mut(&mut world.env.directory).treasury.withdrawals = vec![order];
+    world.set_status(relay, world.env.directory.status(order.relay));
+    true
+}
+
 /// Gives the amount.
 pub fn withdraw_all(world: &mut World, relay: u16) -> Amount {
-    let (books, relay) = (world.relay_books(relay), RelayId(relay));
-    if let Some(coin) = books.quiet_coin.filter(|_| books.withdrawable > 0) {
-        let (amount, to) = (books.withdrawable, Secret([9; 32]).coin_key().public());
-        let order = WithdrawalOrder { relay, amount, to, coin: coin.outpoint };
-        Arc::make_mut(&mut world.env.directory).treasury.withdrawals = vec![order];
-        world.set_status(relay.0, world.env.directory.status(relay));
-        run_blocks(world, 8);
-    }
+    let books = world.relay_books(relay);
+    order_withdrawal(world, relay, &books).then(|| run_blocks(world, 8));
     books.withdrawable
 }
 

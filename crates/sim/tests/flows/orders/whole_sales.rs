@@ -30,7 +30,10 @@ struct Market {
 impl Market {
     /// Each buyer pays these prices, from purses with one expiry.
     fn new(shape: Shape, kind: Kind, buyers: &[usize], prices: &[Amount]) -> Self {
-        Self::in_world(World::new(Shape { phones: 8, ..shape }), kind, buyers, prices)
+        let market = Self::in_world(World::new(Shape { phones: 8, ..shape }), kind, buyers, prices);
+        let sold = Vec::from_iter(market.sales.iter().map(|&(_, price)| price));
+        assert_eq!(sold, prices.repeat(buyers.len()), "{kind:?} sells less");
+        market
     }
 
     /// The buyer's relay is rich, and so backs an open purse that the trader's cannot carry.
@@ -139,7 +142,10 @@ fn a_sale_waits_whole_for_room_in_its_traders_channel() {
 fn sales_wait_whole_for_room_on_a_trunk() {
     for kind in KINDS {
         let shape = Shape { trunk_balance: 15 * PURSE, ..Shape::default() };
-        Market::new(shape, kind, &[0, 2, 4], &[PURSE]).collect(30_000, kind);
+        // A float is at most one payment on a trunk, which these two are over with their locks.
+        let (buyers, price) =
+            if kind == Kind::Accepted { (&[0, 2][..], 74_800) } else { (&[0, 2, 4][..], PURSE) };
+        Market::new(shape, kind, buyers, &[price]).collect(30_000, kind);
     }
 }
 
@@ -196,6 +202,8 @@ fn a_sale_is_paid_however_little_its_trunk_or_its_relays_can_carry() {
     let poor = [225_000, 625_000, 1_500_000].map(Some).into_iter().flat_map(|relay_funds| {
         [0, PURSE].map(|phone_room| Shape { relay_funds, phone_room, ..Shape::default() })
     });
+    // What the float and the purse allow. A relay with nothing spare and no room promises nothing.
+    let least = [65_000, 80_000, 0, 20_000, 20_000, 20_000, 32_000, 38_000];
     for (case, shape) in small_trunks.into_iter().chain(poor).enumerate() {
         for (price, is_buyers_rich) in
             [PURSE, 61_237].into_iter().flat_map(|it| [(it, false), (it, true)])
@@ -206,8 +214,8 @@ fn a_sale_is_paid_however_little_its_trunk_or_its_relays_can_carry() {
             let Market { mut world, sales } =
                 Market::in_world(world, Kind::Accepted, &[FAR], &[price]);
             let all = crate::BALANCE + sales.iter().map(|(_, price)| price).sum::<Amount>();
-            let is_too_poor = !is_buyers_rich || shape.relay_funds == Some(225_000);
-            assert!(is_too_poor || !sales.is_empty(), "case {case} sells nothing");
+            let sold = all - crate::BALANCE;
+            assert!(sold >= price.min(least[case]), "case {case} sells only {sold} of {price}");
             world.wake(TRADER);
             let is_paid =
                 world.run_until(30_000, |it| it.wallet(TRADER).balance().spendable == all);
@@ -221,7 +229,8 @@ fn a_purse_is_backed_only_as_far_as_its_sale_is_claimed_whole() {
     let small_trunks = Shape { trunk_balance: 8 * PURSE, ..Shape::default() };
     let poor = Shape { relay_funds: Some(5 * PURSE), phone_room: 0, ..Shape::default() };
     for (shape, kind) in [(small_trunks, Kind::Accepted), (poor, Kind::Order)] {
-        let market = Market::new(shape, kind, &[FAR], &[PURSE]);
+        let world = World::new(Shape { phones: 8, ..shape });
+        let market = Market::in_world(world, kind, &[FAR], &[PURSE]);
         assert!((PURSE / 10..PURSE).contains(&market.sales[0].1), "{:?}", market.sales);
         market.collect(30_000, kind);
     }

@@ -40,6 +40,7 @@ impl KeepCoverHandler<'_> {
         self.forget_ended_floats();
         for relay in self.settings.other_relays() {
             self.peers.trunks_mut(relay).look_for_pins(self.channels, self.chain.height());
+            self.peers.time_absence(relay, self.context.now_ms);
             if self.is_gone(relay) {
                 self.mail.grants_mut().void(relay);
             }
@@ -104,7 +105,7 @@ impl KeepCoverHandler<'_> {
         let mut holders = Vec::new();
         for relay in self.settings.other_relays() {
             let inflow = self.position().inflow(relay);
-            let answers = self.peers.link_to(relay).is_some()
+            let answers = !self.peers.is_long_absent(relay, now_ms)
                 && !self.mail.grants().ignores_recalls(relay, now_ms);
             if answers && inflow.has_idle_credit() {
                 cover = cover.with_inflow([inflow, inflow.recalled()]);
@@ -151,7 +152,14 @@ impl KeepCoverHandler<'_> {
         if self.peers.take_first_sync(relay) {
             self.tell_grant(relay, None);
             self.report_draws(relay);
+            (!self.mail.grants().has_reported(relay)).then(|| self.end_intake(relay));
         }
+    }
+
+    /// A peer of 0.9.0 would go on saving against the last intake that it has stored, and no coins are behind that.
+    fn end_intake(&mut self, relay: RelayId) {
+        let notes = self.payments.open_draws(relay).sum.max(self.payments.largest_note());
+        self.peers.tell(relay, ToPeer::Intake([0, self.most(), notes]));
     }
 
     pub fn report_draws(&mut self, relay: RelayId) {
@@ -223,9 +231,8 @@ impl KeepCoverHandler<'_> {
     /// What the peer is to have unasked.
     fn share_of(&mut self, relay: RelayId) -> Credit {
         let status = |relay| self.settings.directory.status(relay);
-        let withdrawal = self.settings.withdrawal().and_then(|it| self.utxos.worth_of(&it.coin));
-        let is_wanted_here =
-            self.mail.grants().is_held_back(self.context.now_ms) || withdrawal.is_some();
+        let is_wanted_here = self.mail.grants().is_held_back(self.context.now_ms)
+            || self.liquidity.is_withdrawal_due();
         if is_wanted_here || status(relay).has_ended() || status(self.settings.id).has_ended() {
             return Credit::NONE;
         }
