@@ -166,7 +166,10 @@ impl RoomQuery<'_> {
             self.chain.height() >= record.signed_at + IDLE_ROOM_BLOCKS && room >= record.first_room;
         let before = self.loans.room_before_unused_top_up(session.phone(), self.chain);
         let kept = before.unwrap_or(record.first_room.min(room / 4)).min(room);
-        let is_worth = !self.mail.has_any_for(&session.phone()) && room - kept >= MIN_TAKE_BACK;
+        // A splice drops the offers that wait, and each would begin its wait anew.
+        let is_paying = session.agenda().offer_count() > 0 || session.agenda().waiting_total() > 0;
+        let is_worth =
+            !is_paying && !self.mail.has_any_for(&session.phone()) && room - kept >= MIN_TAKE_BACK;
         // Room that the relay has only just given is not idle, however short the relay is.
         let is_earned = room >= record.first_room + MIN_TAKE_BACK;
         (is_worth

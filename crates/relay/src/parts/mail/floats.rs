@@ -28,9 +28,16 @@ pub(crate) struct Float {
     pub until: Height,
     /// Taken on the word of a later phone, which may have guessed wrong. So it is made good.
     pub lent: Amount,
+    /// The most that its phone has moved through one channel, and so has paid fees for.
+    pub earned: Amount,
 }
 
 impl Float {
+    /// The part that has cost its trader nothing.
+    pub fn unearned(self) -> Amount {
+        (self.left + self.lent).saturating_sub(self.earned)
+    }
+
     /// With `left` for a trader that wants at most `wanted`.
     pub fn granted(self, left: Amount, wanted: Amount, until: Height) -> Self {
         let (left, until) = (left.min(wanted), until.max(self.until));
@@ -46,6 +53,7 @@ pub(crate) struct Floats {
     table: Table<Till, Float>,
     sum: Amount,
     lent: Amount,
+    unearned: Amount,
     lenders: BTreeSet<Till>,
     by_size: BTreeSet<(Amount, Till)>,
     by_end: BTreeSet<(Height, Till)>,
@@ -59,6 +67,7 @@ impl Floats {
         Ok(Self {
             sum: table.range(..).map(|it| it.left).sum(),
             lent: table.range(..).map(|it| it.lent).sum(),
+            unearned: table.range(..).map(|it| it.unearned()).sum(),
             lenders: table.iter().filter(|(_, it)| it.lent > 0).map(|(&till, _)| till).collect(),
             by_size: table.iter().map(|(&till, it)| (it.largest, till)).collect(),
             by_end: table.iter().map(|(&till, it)| (it.until, till)).collect(),
@@ -91,6 +100,10 @@ impl Floats {
 
     pub fn lent(&self) -> Amount {
         self.lent
+    }
+
+    pub fn unearned(&self) -> Amount {
+        self.unearned
     }
 
     pub fn first_lender(&self) -> Option<Till> {
@@ -134,12 +147,14 @@ impl Floats {
         }
         if let Some(old) = self.table.remove(&till) {
             (self.sum, self.lent) = (self.sum - old.left, self.lent - old.lent);
+            self.unearned -= old.unearned();
             self.lenders.remove(&till);
             self.by_size.remove(&(old.largest, till));
             self.by_end.remove(&(old.until, till));
         }
         if float.largest > 0 {
             (self.sum, self.lent) = (self.sum + float.left, self.lent + float.lent);
+            self.unearned += float.unearned();
             self.lenders.extend((float.lent > 0).then_some(till));
             self.by_size.insert((float.largest, till));
             self.by_end.insert((float.until, till));

@@ -21,7 +21,7 @@ use tallyfern_wire::payment::Face;
 use tallyfern_wire::phone::Verdict;
 use tallyfern_wire::{Amount, Height, PaymentHash, PhoneId, Preimage, RelayId, Tag};
 
-pub(crate) use self::floats::{Floats, Till};
+pub(crate) use self::floats::{Float, Floats, Till};
 pub(crate) use self::grants::Grants;
 pub(crate) use self::index::summand;
 use self::index::{MailIndex, filed_face};

@@ -1,6 +1,7 @@
 //! Granting a trader her float, and covering the sales that she has accepted from it.
 //!
-//! A float costs its trader nothing, so floats are bounded as loans of room are.
+//! No relay can take a float back, and any stranger can ask for one. So what costs a trader nothing
+//! is bounded as loans of room are. The rest she earns by moving money, as she would earn room.
 
 use tallyfern_wire::deadlines::{DEFAULT_EXPIRY_BLOCKS, MAX_EXPIRY_BLOCKS};
 use tallyfern_wire::phone::ToPhone;
@@ -8,12 +9,12 @@ use tallyfern_wire::{Amount, PaymentHash, PhoneId};
 
 use crate::borrows::KeepCoverHandler;
 use crate::parts::liquidity::{EXTRA_PART, MIN_TOP_UP};
-use crate::parts::mail::{Floats, Till};
+use crate::parts::mail::{Float, Floats, Till};
 use crate::plan::Cover;
 
-/// All floats together take at most this part of what is spare.
+/// The unearned parts of all floats take at most this part of what is spare.
 const FLOATS_PART: Amount = 4;
-/// Beyond this part, a float is no larger than its trader's balance.
+/// Beyond this part, such a part is no larger than its trader's balance.
 const OPEN_PART: Amount = 8;
 /// Beyond this part it is the least. One sum can pass through many wallets, and each of these takes a channel.
 const BALANCE_PART: Amount = 6;
@@ -21,11 +22,13 @@ const BALANCE_PART: Amount = 6;
 impl KeepCoverHandler<'_> {
     /// The only step that makes a float smaller, but for its own sales.
     pub fn on_float_asked(&mut self, till @ (phone, _): Till, wanted: Amount) -> ToPhone {
-        let old = self.mail.floats().of(till);
+        let (old, (balance, moved)) = (self.mail.floats().of(till), self.means_of(phone));
+        let old = Float { earned: old.earned.max(moved), ..old };
+        self.change_floats(|it| it.set(till, old));
         // In whole days, so that few syncs change the record.
         let until =
             (self.chain.height() + 2 * MAX_EXPIRY_BLOCKS).next_multiple_of(DEFAULT_EXPIRY_BLOCKS);
-        let most = old.left.max(self.most_float(phone, old.left));
+        let most = old.left.max(balance.map_or(0, |it| self.most_float(old, it)));
         self.change_floats(|it| it.set(till, old.granted(most, wanted, until)));
         if !self.cover().is_covered() {
             self.change_floats(|it| it.set(till, old.granted(old.left, wanted, until)));
@@ -42,15 +45,23 @@ impl KeepCoverHandler<'_> {
         result
     }
 
-    /// In place of her `own`.
-    fn most_float(&mut self, phone: PhoneId, own: Amount) -> Amount {
-        let record = self.channels.current(&phone).and_then(|tag| self.channels.open(&tag));
-        let Some(balance) = record.map(|it| it.state().balances.guest) else { return 0 };
-        let total = self.mail.floats().total().sum;
-        let (spare, others) = (self.cover().spare() + total, total - own);
+    /// Her balance if her channel is open, and how far payments have moved its room since its funding.
+    fn means_of(&self, phone: PhoneId) -> (Option<Amount>, Amount) {
+        let tag = self.channels.current(&phone).filter(|it| self.channels.open(it).is_some());
+        let Some(record) = tag.and_then(|it| self.channels.get(&it)) else { return (None, 0) };
+        let state = record.channel.state();
+        let room = state.balances.host + state.claims.iter().map(|it| it.amount).sum::<Amount>();
+        (Some(state.balances.guest), room.abs_diff(record.first_room))
+    }
+
+    /// In place of her `own`. Earned floats count as spent, so each leaves most of the rest.
+    fn most_float(&mut self, own: Float, balance: Amount) -> Amount {
+        let others = self.mail.floats().unearned() - own.unearned();
+        let spare = self.cover().spare() + others + own.left;
         let left_of = |part: Amount| (spare / part).saturating_sub(others);
         let wish = left_of(OPEN_PART).max(balance.min(left_of(BALANCE_PART)));
-        wish.min(spare / EXTRA_PART).max(MIN_TOP_UP).min(self.most()).min(left_of(FLOATS_PART))
+        let unearned = wish.max(MIN_TOP_UP).min(left_of(FLOATS_PART));
+        (own.earned + unearned).min((spare / EXTRA_PART).max(MIN_TOP_UP)).min(self.most())
     }
 
     /// Anybody can send her notes, so only those that she says she has accepted take her float. A

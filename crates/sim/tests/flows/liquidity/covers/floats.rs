@@ -1,7 +1,9 @@
 //! A trader accepts only the notes that her relay has promised to deliver.
 
+use tallyfern_channel::tx::{MAX_FUNDING_COINS, host_cost};
 use tallyfern_sim::{Action, Party};
 use tallyfern_wallet::AcceptError;
+use tallyfern_wire::channel::ChannelKind;
 use tallyfern_wire::phone::ToRelay;
 use tallyfern_wire::purse::MAX_AWAITED_NOTES;
 
@@ -66,7 +68,7 @@ fn a_float_outlives_a_close_and_ends_when_she_leaves() {
     world.sleep(TRADER);
     run_blocks(&mut world, 100);
     // It is good only with a channel, so that is kept too.
-    assert!((kept + 61_198..kept + 70_000).contains(&needed(&world)));
+    assert_eq!(needed(&world), kept + host_cost(ChannelKind::Phone, 0, 2 * MAX_FUNDING_COINS));
     world.wake(TRADER);
     assert!(world.run_until(4 * PROMISE_MS, |it| float(it) == 100_000));
     world.leave(TRADER).unwrap();
@@ -114,22 +116,46 @@ fn notes_that_a_restored_trader_has_not_accepted_leave_her_float_alone() {
 }
 
 /// Each wallet has the sum that one stranger could pass through them all.
-fn float_behind_a_stranger(cap: Amount) -> Amount {
+fn behind_a_stranger(cap: Amount) -> World {
     let mut world = World::new(Shape { phone_balance: 2_000_000, ..shape(1, 14, 50_000_000) });
     (2..14).for_each(|wallet| world.open_till(wallet, Amount::MAX));
     world.open_till(TRADER, cap);
-    float(&world)
+    world
 }
 
 #[test]
 fn a_strangers_large_floats_leave_a_small_till_its_own() {
-    assert_eq!(float_behind_a_stranger(10_000), 10_000);
+    assert_eq!(float(&behind_a_stranger(10_000)), 10_000);
+}
+
+#[test]
+fn a_traders_float_grows_with_her_sales_whatever_a_stranger_has_taken() {
+    let mut world = behind_a_stranger(500_000);
+    for buyer in [BUYER, 2, 3, 4, 5, 6] {
+        let price = float(&world);
+        sell(&mut world, buyer, price).unwrap();
+        collect(&mut world, TRADER, price);
+        (2..14).for_each(|wallet| visit(&mut world, wallet));
+        visit(&mut world, TRADER);
+    }
+    assert_eq!(float(&world), 500_000);
+}
+
+#[test]
+fn a_restore_does_not_earn_a_float_again() {
+    let mut world = behind_a_stranger(500_000);
+    pay(&mut world, TRADER, BUYER, &[200_000]);
+    (0..2).for_each(|_| visit(&mut world, TRADER));
+    assert_eq!(float(&world), 200_201 + 20_000, "the payment, its fee and the least float");
+    restore(&mut world);
+    world.open_till(TRADER, 500_000);
+    assert_eq!(float(&world), 20_000);
 }
 
 #[test]
 #[should_panic(expected = "a stranger has the floats")]
-fn a_strangers_large_floats_leave_a_large_till_its_own() {
-    assert_eq!(float_behind_a_stranger(100_000), 100_000, "a stranger has the floats");
+fn a_strangers_large_floats_leave_a_new_large_till_its_own() {
+    assert_eq!(float(&behind_a_stranger(100_000)), 100_000, "a stranger has the floats");
 }
 
 #[test]

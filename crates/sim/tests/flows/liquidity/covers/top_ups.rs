@@ -78,3 +78,17 @@ fn payees_that_sleep_on_top_ups_for_letters_strand_no_other_letter() {
     // A full relay can be late.
     collect_within(&mut world, last, amount, 4 * PROMISE_MS);
 }
+
+#[test]
+fn a_take_back_does_not_interrupt_an_offer_that_waits_for_credit() {
+    let [payer, payee] = [0, 2];
+    let mut world = World::new(shape(2, 4, 10_000_000));
+    pay(&mut world, payer, payee, &[200_000]);
+    run_blocks(&mut world, 60);
+    visit(&mut world, payer);
+    // The recall makes the relay short, and so it wants the payer's room.
+    world.pay(payer, payee, 4_500_000, tallyfern_wallet::Expiry::After(2000)).unwrap();
+    world.wake(payer);
+    assert!(world.run_until(PROMISE_MS, |it| crate::shown!(it, payer, Saved) == 2));
+    assert_eq!(crate::shown!(world, payer, Spliced), 0, "it has waited for a splice");
+}
