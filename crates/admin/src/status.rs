@@ -75,6 +75,9 @@ pub struct ChainStatus {
     /// `None` from a release before 0.7.0. Only a leader has a mempool, and so a fee rate.
     #[serde(default)]
     pub replica: Option<Membership>,
+    /// From a leader: that of the directory which it hands out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub directory_serial: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -264,6 +267,9 @@ pub struct LeaderStatus {
     /// The same for the last minute or so.
     #[serde(default)]
     pub recent_traffic: Traffic,
+    /// How often this replica has begun to lead in the last minute.
+    #[serde(default)]
+    pub recent_terms: usize,
     /// `None` where the system does not tell.
     #[serde(default)]
     pub load: Option<Load>,

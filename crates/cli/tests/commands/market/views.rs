@@ -83,3 +83,16 @@ fn a_withdrawal_with_a_chosen_id_of_twelve_digits_is_no_equal_of_one_with_none()
     withdraw("found", "6000");
     market.fails(&format!("wallet withdraw -w found 5000 {to} --wait 90"), 3, "an equal order");
 }
+
+#[test]
+fn a_tills_cap_gives_one_line_and_is_lowered_with_no_coverage() {
+    let market = Market::open();
+    let set = |shell: &Shell, cap: u64| {
+        let line = format!("wallet till -w bob --cap {cap} --wait 90 --json");
+        let output = shell.command(&line).output().unwrap();
+        assert_eq!(String::from_utf8_lossy(&output.stderr), "");
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()
+    };
+    assert_eq!(set(&market, 20_000)["float"], 20_000);
+    assert_eq!(set(&market.end_coverage(), 10_000)["cap"], 10_000);
+}
