@@ -37,6 +37,11 @@ The last replaces `a_change_of_fee_carries_out_no_half_of_a_planned_move`, and a
 `the_network_serves_and_apply_reaches_the_plan_whatever_is_killed` draws commands, kills them, and fails hosts before or meanwhile. Its remote shell runs with no privileges and an empty, read-only `/etc`.
 It demands no service only while a host is down that failed after the command had taken a node out, and demands it again once that host is back, before any `apply`.
 
+Its first version failed any host alike, and passed on the old code too. Aimed at the mates of the node that changes, it failed on the old code with seed 2, and on the first loop with seed 0.
+That loop stopped the old replica before it started the new one. A mate whose host rebooted in between came back with the new seats, and had nobody to ask. The old process now stays until its successor answers.
+
+`has_quorums` took two towers of four for a quorum, so `fee` and `rotate` passed over half of a group. It now asks for the three that a claim needs.
+
 ## What stays
 
 Each restart of a mate still pauses its relay for a second or two. A command that is killed in the chain's 30 s, and repeated at once, does not wait again.

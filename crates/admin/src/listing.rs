@@ -51,6 +51,6 @@ impl Overview {
         let answering = |all: &[Report]| all.iter().filter(|it| it.status.is_some()).count();
         let replicas = self.relays.iter().map(|it| &it.replicas).chain([&self.chain_replicas]);
         replicas.into_iter().all(|all| 2 * answering(all) > all.len())
-            && self.groups.iter().all(|it| answering(&it.towers) >= it.towers.len().min(2))
+            && self.groups.iter().all(|it| answering(&it.towers) >= it.quorum())
     }
 }

@@ -138,6 +138,10 @@ impl<'a> Reconciler<'a> {
             let reasons = match node {
                 _ if !stray.is_running || is_replaced => Vec::new(),
                 Node::Tower(_) => overview.why_tower_is_needed(&stray.name),
+                // A mate that restarts with the new seats needs an answer from the new process.
+                _ if !is_at_home && !answers(overview, node) => {
+                    vec!["its successor does not answer".into()]
+                }
                 _ => replicas.why_needed(node, self.is_down(node), false),
             };
             let waits = !self.has_dead_mate(node);

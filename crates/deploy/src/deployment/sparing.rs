@@ -1,7 +1,7 @@
 //! Whether a relay or the chain can spare a replica that runs on an earlier plan.
 //!
-//! A replica reads its mates' seats at its start. So in a move the old process stops first, and each
-//! mate then restarts. The new replica cannot be well before they all have.
+//! A replica reads its mates' seats at its start. So in a move the new process starts, the old one
+//! stops, and each mate restarts. The new replica cannot be well before they all have.
 
 use std::time::Duration;
 

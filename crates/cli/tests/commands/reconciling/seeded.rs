@@ -44,15 +44,18 @@ struct Trouble {
 }
 
 impl Trouble {
-    fn draw(fleet: &Fleet, random: &mut StdRng) -> Self {
+    /// The host is mostly that of `subject` or of a mate.
+    fn draw(fleet: &Fleet, subject: Node, random: &mut StdRng) -> Self {
+        let near = hosts_beside(fleet, subject);
+        let hosts = if random.random_bool(0.8) { &near } else { &fleet.hosts };
         let mut line = |odds| random.random_bool(odds).then(|| random.random_range(1..5));
-        let (killed_at, meanwhile) = (line(0.7), line(0.5));
+        let (killed_at, meanwhile) = (line(0.6), line(0.4));
         Self {
             counts_installs: random.random_bool(0.2),
             killed_at,
-            host_fails_at: meanwhile.or(random.random_bool(0.6).then_some(0)),
-            host: fleet.hosts.choose(random).unwrap().clone(),
-            only_logins_fail: random.random_bool(0.15),
+            host_fails_at: meanwhile.or(random.random_bool(0.7).then_some(0)),
+            host: hosts.choose(random).unwrap().clone(),
+            only_logins_fail: random.random_bool(0.1),
         }
     }
 
@@ -67,8 +70,14 @@ impl Trouble {
     }
 }
 
-/// Makes the change in the plan, if it is one that waits for `apply`. Gives the command that touches hosts.
-fn plan(change: Change, fleet: &Fleet, random: &mut StdRng, step: usize) -> String {
+fn hosts_beside(fleet: &Fleet, node: Node) -> Vec<String> {
+    let plan = fleet.plan();
+    plan.shape().family_of(node).into_iter().map(|it| plan.host(it).into()).collect()
+}
+
+/// Makes the change in the plan, if it is one that waits for `apply`. Gives the command that touches
+/// hosts, and a node that it concerns.
+fn plan(change: Change, fleet: &Fleet, random: &mut StdRng, step: usize) -> (String, Node) {
     let nodes = fleet.plan().nodes();
     let mut pick = |is_fit: fn(&&Node) -> bool| {
         **Vec::from_iter(nodes.iter().filter(is_fit)).choose(random).unwrap()
@@ -77,25 +86,30 @@ fn plan(change: Change, fleet: &Fleet, random: &mut StdRng, step: usize) -> Stri
         (pick(|it| !matches!(it, Node::Tower(_))), pick(|it| matches!(it, Node::Tower(_))));
     let server = pick(|it| !it.is_chain());
     let mut move_away = |verb: &str, node: Node| {
-        let family = fleet.plan().shape().family_of(node);
-        let taken = Vec::from_iter(family.iter().map(|it| fleet.host_of(&it.to_string())));
+        let taken = hosts_beside(fleet, node);
         let free = Vec::from_iter(fleet.hosts.iter().filter(|it| !taken.contains(it)));
         let words = format!("{verb} {node} {}", free.choose(random).unwrap());
         eventually(|| fleet.deploy(&words));
+        ("apply".to_owned(), node)
     };
     match change {
         Change::MoveReplica => move_away("move-replica", replica),
-        Change::MoveReplicaTwice => (0..2).for_each(|_| move_away("move-replica", replica)),
-        Change::MoveTower => move_away("move-tower", tower),
-        Change::AddReplica => drop(fleet.ok("add-replica")),
-        Change::Rotate => return format!("rotate {server}"),
-        Change::Fee => {
-            return format!("fee relay-0 --base {} --ppm 1000", random.random_range(0..4));
+        Change::MoveReplicaTwice => {
+            move_away("move-replica", replica);
+            move_away("move-replica", replica)
         }
-        Change::Withdraw => return format!("withdraw relay-1 5000 {} --id {step}", bank()),
-        Change::Restart => return format!("restart {}", fleet.host_of(&replica.to_string())),
+        Change::MoveTower => move_away("move-tower", tower),
+        Change::AddReplica => {
+            fleet.ok("add-replica");
+            ("apply".into(), replica)
+        }
+        Change::Rotate => (format!("rotate {server}"), server),
+        Change::Fee => {
+            (format!("fee relay-0 --base {} --ppm 900", random.random_range(0..4)), server)
+        }
+        Change::Withdraw => (format!("withdraw relay-1 5000 {} --id {step}", bank()), server),
+        Change::Restart => (format!("restart {}", fleet.host_of(&replica.to_string())), replica),
     }
-    "apply".into()
 }
 
 /// Gives what the command has printed, and whether the host has failed meanwhile.
@@ -156,8 +170,8 @@ async fn play(seed: u64) {
     changes.shuffle(&mut random);
     let mut withdrawn = Vec::new();
     for (step, &change) in changes[..STEPS].iter().enumerate() {
-        let words = plan(change, &fleet, &mut random, step);
-        let trouble = Trouble::draw(&fleet, &mut random);
+        let (words, subject) = plan(change, &fleet, &mut random, step);
+        let trouble = Trouble::draw(&fleet, subject, &mut random);
         println!("seed {seed}: {change:?} by `{words}`, with {trouble:?}");
         let had_failed = trouble.fail_host(&fleet, 0);
         if had_failed {
@@ -188,8 +202,8 @@ async fn play(seed: u64) {
 
 #[tokio::test]
 async fn the_network_serves_and_apply_reaches_the_plan_whatever_is_killed() {
-    // This one draws moves of replicas and of a tower, and a fourth replica.
-    let seeds = std::env::var("SEEDS").unwrap_or("7..8".into());
+    // This one fails hosts in the middle of two moves.
+    let seeds = std::env::var("SEEDS").unwrap_or("0..1".into());
     let (first, end) = seeds.split_once("..").expect("a range such as 0..20");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         play(seed).await;
