@@ -48,7 +48,7 @@ pub async fn work(
                 round.work(&office, &mut store)
             })?;
             replies.send();
-            office.last_event().map(|last| desk.announce(last)).map(|()| store)
+            desk.announce(&office).map(|()| store)
         });
         store = turn.await.map_err(stopping)??;
     }
