@@ -235,7 +235,7 @@ fn change(deployment: &mut Deployment, options: &Options) -> anyhow::Result<Stri
             let site = site.as_ref().map_or(String::new(), |it| format!("site={it}"));
             let line = format!("{name} {} {site}", private.as_deref().unwrap_or_default());
             deployment.set_host(line.parse()?)?;
-            warn_of_shared_sites(&deployment)?;
+            warn_of_shared_sites(deployment)?;
             format!("{name} is a host.")
         }
         Command::ForgetHost { name } => {
