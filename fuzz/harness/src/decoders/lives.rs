@@ -121,7 +121,7 @@ mod tests {
         // All but `k`, the one number that a leader writes once it has too many records for memory.
         assert_eq!(
             String::from_iter(filled),
-            "#%,.012456789:;<=>?@ACEFHIKLMNOPSUVXY_abcdefghilmnopruw|\u{c0}\u{c1}\u{c2}\u{c3}"
+            "#%,.012456789:;<=>?@ACEFHIKLMNOPSUVXY_abcdefghilmnopruw|\u{c0}\u{c1}\u{c2}\u{c3}\u{d0}"
         );
     }
 }
