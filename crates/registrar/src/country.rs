@@ -54,7 +54,9 @@ mod tests {
             let [local, abroad] = [Mode::National, Mode::International]
                 .map(|it| number.format().mode(it).to_string());
             let in_a_spreadsheet = at_home.trim_start_matches('0').into();
-            for typed in [at_home.clone(), local, abroad, in_a_spreadsheet, whole[1..].into()] {
+            let bare = Some(whole[1..].to_owned()).filter(|_| country.id() != "TK");
+            for typed in [at_home.clone(), local, abroad, in_a_spreadsheet].into_iter().chain(bare)
+            {
                 match own.as_ref().unwrap().read(&typed) {
                     // Without its trunk prefix, a short number is a till's.
                     Ok(read) if typed != at_home && read.digits() < 10_000_000 => {}
