@@ -14,6 +14,7 @@ mod middlebox;
 mod neighbours;
 mod no_network;
 mod pipes;
+mod power_cuts;
 mod raw;
 mod replaced_keys;
 mod rig;

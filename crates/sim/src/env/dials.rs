@@ -1,5 +1,8 @@
 //! Making connections, as the switchboard does: one hello to every address, and the first answer wins.
 
+use std::time::Duration;
+
+use tallyfern_net::datagram::{MAX_FIRST_HELLO_BYTES, Outlook, longest_hello_pauses};
 use tallyfern_net::{CloseCause, Event, LinkId};
 use tallyfern_wire::ConnectionId;
 use tallyfern_wire::crypto::DhPublic;
@@ -30,6 +33,8 @@ pub(super) struct Dialling {
     pub queued: Vec<Vec<u8>>,
     /// Those that have not refused.
     hopes: Vec<Party>,
+    /// Those that took the hello, and have lost it without a word.
+    forgetful: Vec<Party>,
 }
 
 impl Env {
@@ -46,6 +51,71 @@ impl Env {
 
     pub fn dial(&mut self, me: Party, dial: Dial) -> ConnectionId {
         self.start_dial(me, dial, None)
+    }
+
+    /// A phone's dial also repeats its `short` hello by datagram. Only the repeats to a server that has
+    /// lost the hello are played: one that still has it ignores them, and the others are asked by TCP.
+    pub(crate) fn call(
+        &mut self,
+        me: Party,
+        dial: Dial,
+        short: &[u8],
+        outlook: Outlook,
+    ) -> ConnectionId {
+        let (targets, bytes) = (dial.to.clone(), short.len() + dial.hello.len());
+        let bytes = if dial.hello == short { short.len() } else { bytes };
+        let connection = self.dial(me, dial);
+        if short.len() > MAX_FIRST_HELLO_BYTES {
+            return connection;
+        }
+        for (place, &to) in targets.iter().enumerate() {
+            let mut age = Duration::ZERO;
+            for pause in longest_hello_pauses(outlook, bytes, targets.len(), place) {
+                age += pause;
+                if age >= limits(me, to).handshake_timeout {
+                    break;
+                }
+                let frame = Frame { from: me, to, connection, is_hello: true, bytes: short.into() };
+                let at_ms = self.now_ms + age.as_millis() as u64;
+                self.errand(me, me, at_ms, move |env| env.repeat_hello(frame));
+            }
+        }
+        connection
+    }
+
+    pub(super) fn forget_hello(&mut self, server: Party, dial: ConnectionId) {
+        if let Some((_, dialling)) = self.dialling(dial) {
+            dialling.forgetful.push(server);
+        }
+    }
+
+    fn has_forgotten(&mut self, server: Party, dial: ConnectionId) -> bool {
+        self.dialling(dial).is_some_and(|(_, it)| it.forgetful.contains(&server))
+    }
+
+    /// A datagram needs no connection, and is not refused.
+    fn repeat_hello(&mut self, mut frame: Frame) {
+        let Frame { from, to, connection, .. } = frame;
+        if !self.has_forgotten(to, connection) || self.is_cut(from, to) {
+            return;
+        }
+        let delay_ms = match self.intercept(&mut frame) {
+            Action::Drop => return,
+            Action::Cut => return self.cut(connection),
+            Action::Pass => 0,
+            Action::Delay(delay_ms) => delay_ms,
+        };
+        let at_ms = self.now_ms + self.latency_ms(from, to) + delay_ms;
+        self.errand(from, to, at_ms, move |env| {
+            if env.is_accepting(to)
+                && env.has_forgotten(to, connection)
+                && let Some((_, dialling)) = env.dialling(connection)
+            {
+                dialling.forgetful.retain(|&it| it != to);
+                let key = dialling.dial.own_key;
+                env.on_hello(frame, key);
+            }
+        });
     }
 
     pub fn keep_dialling(&mut self, me: Party, dial: Dial) -> LinkId {
@@ -67,7 +137,8 @@ impl Env {
     fn start_dial(&mut self, me: Party, dial: Dial, link: Option<LinkId>) -> ConnectionId {
         let targets = dial.to.clone();
         let timeout_ms = limits(me, targets[0]).handshake_timeout.as_millis() as u64;
-        let dialling = Dialling { hopes: targets.clone(), dial, queued: Vec::new() };
+        let dialling =
+            Dialling { hopes: targets.clone(), dial, queued: Vec::new(), forgetful: Vec::new() };
         let connection = self.links.add(me, State::Dialling(dialling), link);
         targets.into_iter().for_each(|to| self.send_hello(connection, to));
         self.errand(me, me, self.now_ms + timeout_ms, move |env| {

@@ -230,7 +230,12 @@ impl Env {
     pub fn drop_connections(&mut self, party: Party, silent: bool) {
         self.links.kept.retain(|_, (owner, _)| *owner != party);
         for connection in self.links.select(|end| end.owner == party) {
-            if silent { drop(self.remove(connection)) } else { self.close(connection) }
+            if !silent {
+                self.close(connection);
+            } else if let Some(End { state: State::Joined(_, dial), .. }) = self.remove(connection)
+            {
+                self.forget_hello(party, dial);
+            }
         }
         let peers =
             self.links.select(|end| matches!(end.state, State::Joined(to, _) if to == party));

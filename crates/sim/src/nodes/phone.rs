@@ -298,9 +298,9 @@ impl Phone {
         match output {
             Output::Dial { link, addresses, own_key, hello, long_hello, .. } => {
                 let long_hello = long_hello.filter(|_| !env.chance(env.weather.phone_breaks));
-                let hello = long_hello.unwrap_or(hello);
-                self.links
-                    .insert(env.dial(me, Dial::new(&addresses, own_key.public(), hello)), link);
+                let first = long_hello.unwrap_or_else(|| hello.clone());
+                let dial = Dial::new(&addresses, own_key.public(), first);
+                self.links.insert(env.call(me, dial, &hello, self.wallet.outlook()), link);
                 self.count_frame();
             }
             Output::Send { link, bytes } => {

@@ -56,6 +56,32 @@ fn a_phone_that_knew_a_fast_link_dials_once_on_a_slow_one_and_loses_no_round_tri
 }
 
 #[test]
+fn a_dial_outlives_a_power_cut_that_takes_its_hello() {
+    for rtt_ms in [100, 3000] {
+        let mut world = World::new(Shape { phones: 2, replicas: 1, ..Shape::default() });
+        let (phone, relay) = (Party::Phone(PAYEE), Party::Replica(1, 0));
+        world.env.shape.phone_rtt_ms = rtt_ms;
+        visit(&mut world, PAYEE);
+        hold(&mut world, PAYER, PAYEE, LONG);
+        world.run_for(2 * rtt_ms);
+        let (woke_ms, earlier) = (world.now_ms(), world.env.connection(relay, phone));
+        world.wake(PAYEE);
+        assert!(world.run_until(10_000, |it| it.env.connection(relay, phone) > earlier));
+        world.kill(relay, Death::PowerCut);
+        world.run_for(135);
+        world.start_relay(1);
+        assert!(world.run_until(60_000, |it| it.env.connection(phone, relay).is_some()));
+        let took_ms = world.now_ms() - woke_ms;
+        let dial_ms = tallyfern_net::Limits::phones().handshake_timeout.as_millis() as u64;
+        assert!(took_ms < dial_ms, "answered after {took_ms} ms at {rtt_ms}");
+        let left_ms = 30_000 - took_ms;
+        assert!(world.run_until(left_ms, |it| shown!(it, PAYEE, Received) == 1), "at {rtt_ms} ms");
+        world.env.shape.phone_rtt_ms = 100;
+        world.finish();
+    }
+}
+
+#[test]
 fn a_wallet_remembers_its_round_trip_across_a_restart() {
     let mut world = world();
     for rtt_ms in [2400, 200, 1000] {
