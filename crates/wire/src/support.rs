@@ -210,9 +210,12 @@ mod tests {
                 assert_eq!(read, Err(NotASupportCode::Check));
             }
         }
-        for typed in ["", &text[1..], "3f9a-07c2-55e1-b0d4", &"é".repeat(8)] {
+        for typed in ["", &text[1..], &"é".repeat(8)] {
             assert_eq!(typed.parse::<SupportCode>(), Err(NotASupportCode::Shape));
         }
+        let reference = "3f9a-07c2-55e1-b0d4";
+        let named = NotASupportCode::Reference(reference.parse().unwrap());
+        assert_eq!(reference.parse::<SupportCode>(), Err(named));
     }
 
     #[test]
