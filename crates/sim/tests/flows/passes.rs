@@ -135,6 +135,8 @@ fn a_channel_needs_a_pass_and_its_phone_sends_nothing_more_for_that() {
     world.open(1);
     world.run_for(4000);
     assert_eq!(refusal(&world, 1), Some(&*Barrier::Suspended.to_string()));
+    // The end of a stranger's suspension gives it no pass by itself.
+    operator.give(&mut world, 1, "basic");
     operator.suspend(&mut world, 1, false);
     world.open(1);
     reopen(&mut world, 1);

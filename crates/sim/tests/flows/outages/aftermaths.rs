@@ -75,7 +75,8 @@ fn payees_that_lose_their_coverage_count_as_waiting_only_if_they_are_several() {
         let mut world = World::new(Shape { phones: 4, relays: 1, ..Shape::default() });
         (1..=payees).for_each(|payee| _ = hold(&mut world, 0, payee, LONG));
         (1..=payees).for_each(|payee| world.wake(payee));
-        world.run_for(600);
+        // They have their letters, and have yet to reveal.
+        world.run_for(350);
         (1..=payees).for_each(|payee| world.vanish(payee));
         world.run_for(12_000);
         let leader = world.leader_status(0);
