@@ -237,6 +237,12 @@ by their words, so one that has several subjects stands under only one of them.
 - [11800](11800-a-payee-was-paid-twice-after-abandon.md) A payee was paid twice after `abandon`
 - [11801](11801-a-close-ended-over-a-lock-that-could-be-claimed.md) A close ended over a lock that could still be claimed
 - [11950](11950-a-refused-draft-passed-for-a-claim.md) The simulator took a refused draft for a claim
+- [12001](12001-sound-numbers-and-names-were-refused.md) Sound numbers and names were refused
+- [12102](12102-a-payee-that-should-not-move.md) A payee that should not move
+- [12104](12104-how-long-an-offer-waits-for-a-peer.md) How long an offer waits for a peer
+- [12107](12107-room-near-the-cutoff.md) Room near the cutoff
+- [12307](12307-four-finds-in-the-earlier-fixes.md) Four finds in the earlier fixes
+- [12811](12811-two-tests-whose-set-up-was-wrong.md) Two tests whose set-up was wrong
 
 ## Closes and the chain
 
@@ -313,6 +319,8 @@ by their words, so one that has several subjects stands under only one of them.
 - [9010](9010-twelve-seeds-traced.md) Twelve seeds, traced
 - [9100](9100-three-seeds-of-a-sweep.md) Three seeds of a sweep
 - [10401](10401-a-close-starts-no-payment.md) A close starts no payment
+- [12501](12501-two-faults-of-the-chains-pair.md) Two faults of the chain's pair
+- [12704](12704-a-balance-at-a-relay-that-is-down.md) A balance at a relay that is down
 
 ## Towers
 
@@ -494,6 +502,13 @@ by their words, so one that has several subjects stands under only one of them.
 - [11803](11803-a-bulletin-had-no-room-of-its-own.md) A bulletin had no room of its own
 - [11900](11900-a-docket-on-a-narrow-link.md) A docket on a narrow link whose relay has lost the towers
 - [11901](11901-a-failover-sent-dockets-to-towers.md) A failover sent payees to their towers
+- [12002](12002-a-site-for-each-tower.md) A site for each tower
+- [12201](12201-one-full-tower-and-one-down.md) One full tower and one down kept payments pending
+- [12204](12204-a-new-leader-owes-the-bulletins.md) A new leader forgot the bulletins that were owed
+- [12503](12503-a-start-must-wait-for-its-witnesses.md) A start must wait for its witnesses
+- [12600](12600-a-late-tower-and-a-silent-one.md) A late tower and a silent one
+- [12601](12601-a-second-permit-had-no-second-copy.md) A record under a second permit had no second copy
+- [12602](12602-second-copies-while-a-group-retires.md) Second copies while a group retires
 
 ## Restores and diaries
 
@@ -691,6 +706,12 @@ by their words, so one that has several subjects stands under only one of them.
 - [11600](11600-an-outcome-that-died-with-its-leader.md) An outcome that died with its leader
 - [11802](11802-three-more-seeds.md) More seeds: a payment to oneself, late signatures, a false alarm, and one hash twice
 - [11804](11804-ways-out-of-a-full-diary.md) Ways out of a full diary
+- [12202](12202-a-restore-in-mid-renewal.md) A restore in mid-renewal said *elsewhere*
+- [12205](12205-a-restored-file-lacked-the-successes.md) A restored file did not claim a published lock
+- [12207](12207-a-late-backup-took-an-end-back.md) A late backup took an end back
+- [12208](12208-tests-that-are-strict-again.md) Tests that are strict again
+- [12209](12209-lists-and-queues-that-end-for-size.md) Lists and queues that end for their size
+- [12303](12303-a-backup-replaced-a-later-one.md) A backup replaced a later one, or a link
 
 ## Wallets and apps
 
@@ -745,6 +766,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [9632](9632-a-library-for-cheap-phones.md) A library for cheap phones
 - [10008](10008-replace-paid-both-withdrawals.md) `--replace` paid both withdrawals
 - [10601](10601-only-the-calendar-reads-the-wall-clock.md) Only the calendar reads the wall clock
+- [12306](12306-a-statement-read-all-later-history.md) A statement read all later history
 
 ## Trade
 
@@ -861,6 +883,24 @@ by their words, so one that has several subjects stands under only one of them.
 - [11704](11704-a-sale-was-submitted-again.md) A sale was submitted again
 - [11705](11705-four-ways-to-lose-a-float.md) Four ways to lose a float
 - [11805](11805-a-renewed-order-waited-for-its-page.md) A renewed order waited for its page
+- [12100](12100-a-float-belongs-to-its-phone.md) A float belongs to its phone
+- [12101](12101-a-settled-wallet-with-queued-orders.md) A settled wallet with queued orders
+- [12106](12106-floats-that-are-earned.md) Floats that are earned
+- [12200](12200-an-order-was-paid-twice-before-its-docket.md) An order was paid twice before its docket
+- [12203](12203-a-bill-marks-its-wording.md) A restored shop took a new order for a paid one
+- [12206](12206-renewals-in-short-wakes.md) Two more faults of renewed orders
+- [12300](12300-a-paid-row-held-up-a-payroll.md) A paid row held up a payroll
+- [12301](12301-a-limit-that-passes-delays-an-order.md) A limit that passes delays an order
+- [12302](12302-a-payroll-waited-after-its-rows-were-paid.md) A payroll waited after its rows were paid
+- [12304](12304-views-that-disagreed.md) Views that disagreed
+- [12305](12305-a-chosen-id-of-twelve-digits.md) A chosen id of twelve digits
+- [12308](12308-small-faults-and-leads.md) Small faults and leads
+- [12401](12401-a-correction-delivered-the-mistake.md) `withdraw --replace` delivered the order that it was to replace
+- [12700](12700-an-idle-wallet-never-heard.md) An idle wallet never heard of its limit
+- [12701](12701-a-limit-from-a-file.md) A trader and her relay knew different limits
+- [12702](12702-a-withdrawal-jammed-a-suspended-wallet.md) A withdrawal jammed a suspended wallet
+- [12703](12703-two-purses-at-once.md) Two purses at once passed the day's limit
+- [12705](12705-passes-among-the-promises.md) Passes and numbers among the promises
 
 ## Trunks and funds
 
@@ -975,6 +1015,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [10702](10702-an-abandoned-relay-kept-its-locks.md) An abandoned relay kept its trunk locks
 - [11700](11700-a-payees-channel-took-others-cover.md) A payee's channel took others' cover
 - [11703](11703-seeds-with-tight-relays.md) Seeds with tight relays
+- [12105](12105-a-withdrawal-and-the-cover.md) A withdrawal and the cover
 
 ## Replication and storage
 
@@ -1114,6 +1155,8 @@ by their words, so one that has several subjects stands under only one of them.
 - [11202](11202-pieces-to-every-replica.md) Pieces to every replica
 - [11501](11501-who-wins-an-election.md) Who wins an election, and what a new leader costs
 - [11603](11603-the-brake-held-new-leaders-down.md) The brake held new leaders down
+- [12400](12400-a-recovery-from-an-empty-store.md) `deploy recover` went on from an empty store
+- [12502](12502-who-leads-after-a-jam.md) Who leads after a jam
 
 ## Links
 
@@ -1185,6 +1228,11 @@ by their words, so one that has several subjects stands under only one of them.
 - [11503](11503-a-drain-reloaded-every-relay.md) A drain reloaded every relay
 - [11601](11601-a-brake-that-held-nobody-back.md) A brake that held nobody back locked phones out
 - [11604](11604-one-policy-for-dials.md) One policy for a phone's dials
+- [12405](12405-a-sleeper-dialled-a-moved-replica.md) A sleeper went on dialling a replica's old address
+- [12500](12500-a-leader-that-callers-could-not-use.md) A leader that callers could not use
+- [12504](12504-a-reload-hung-up-on-every-phone.md) A reload hung up on every phone
+- [12800](12800-the-simulator-never-repeated-a-lost-hello.md) The simulator never repeated a lost hello
+- [12810](12810-how-slow-a-host-may-be-before-payees-dial-towers.md) How slow a host may be before payees dial towers
 
 ## Speed and load
 
@@ -1247,6 +1295,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [11002](11002-fewer-packets-at-full-size.md) Fewer packets and a fairer line, at full size
 - [11005](11005-what-the-second-fixes-cost-the-storm.md) What the second fixes cost the storm
 - [11605](11605-the-overloaded-part-was-no-worse.md) The overloaded part was no worse
+- [12000](12000-dockets-and-the-ledger-at-full-size.md) Dockets and the ledger at full size
 
 ## Operating
 
@@ -1308,6 +1357,11 @@ by their words, so one that has several subjects stands under only one of them.
 - [10800](10800-tests-of-the-open-bugs.md) Tests of the bugs that stay open
 - [11500](11500-a-slow-host-and-the-chain.md) A slow host and the chain
 - [11502](11502-towers-sat-on-three-sets-of-hosts.md) Towers sat on three sets of hosts
+- [12003](12003-the-status-said-what-it-had-not-seen.md) The status said what it had not seen
+- [12402](12402-one-loop-reconciles-a-deployment.md) One loop makes what runs what is planned
+- [12403](12403-a-rotation-cut-a-relay-off.md) `rotate` could leave a relay that served nobody
+- [12404](12404-one-line-of-directories.md) One line of directories
+- [12406](12406-a-tunnel-hung-deploy.md) A tunnel hung `deploy`
 
 ## Upgrades and formats
 
@@ -1328,6 +1382,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [7502](7502-after-a-refused-upgrade.md) After a refused upgrade, a drain stayed and the chain looked down
 - [8010](8010-named-layouts-and-one-wire-break.md) Named layouts, and one break of the wire
 - [9633](9633-the-upgrade-from-0-8-0-by-its-steps.md) The upgrade from 0.8.0, by its steps
+- [12103](12103-the-credit-in-a-rolling-upgrade.md) The credit in a rolling upgrade
 
 ## Checks and reviews
 
