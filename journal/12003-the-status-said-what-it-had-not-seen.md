@@ -18,7 +18,7 @@
 
 "Payments have been slow" leaves the exit code alone. It lasts for a minute after its cause, and scripts that wait for a well network would stall on it.
 
-**Left.** Under `up`, two pieces of advice still name no address and no file. A payment's last commit is taken to last as long as the one before.
+**Left.** An independent test with two towers that stutter still saw a sound one named first in 14 to 16 of 40 looks, so the third fix is not enough. Under `up`, two pieces of advice still name no address and no file. A payment's last commit is taken to last as long as the one before.
 
 **Tests.** The four of `truths.rs` run in a browser. Also `towers_that_have_hung_are_blamed…` and `payees_that_lose_their_coverage_count_as_waiting…`.
-`lose_two_stores` expected the advice to `recover` while two replicas were merely stopped, which was the bug. It now expects it only once they have started empty, as its callers already did.
+`lose_two_stores` expected the advice to `recover` while two replicas were merely stopped, which was the bug. It now expects it only once they have started empty, as its callers already did. `beside_an_empty_replica_and_a_silent_one…` has the old advice. The browser's tests were not run on the old code, which lacks a field that they set.

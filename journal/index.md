@@ -883,6 +883,7 @@ by their words, so one that has several subjects stands under only one of them.
 - [11704](11704-a-sale-was-submitted-again.md) A sale was submitted again
 - [11705](11705-four-ways-to-lose-a-float.md) Four ways to lose a float
 - [11805](11805-a-renewed-order-waited-for-its-page.md) A renewed order waited for its page
+- [12004](12004-what-the-tests-of-the-third-fixes-left-open.md) What the tests of the third fixes left open
 - [12100](12100-a-float-belongs-to-its-phone.md) A float belongs to its phone
 - [12101](12101-a-settled-wallet-with-queued-orders.md) A settled wallet with queued orders
 - [12106](12106-floats-that-are-earned.md) Floats that are earned

@@ -65,3 +65,24 @@ fn heralds_keep_a_reveal_from_one_wake_at_most() {
     world.run_for(2000);
     assert!(world.events(0).any(|it| matches!(it, Event::Delivered { .. })));
 }
+
+#[test]
+fn nothing_goes_ahead_of_a_reveal_after_a_slow_dial() {
+    let mut world = World::new(Shape { phones: 2, phone_rtt_ms: 600, ..Shape::default() });
+    world.pay_order((0, TRADER), (17, 5000), 5000, Expiry::After(900)).unwrap();
+    world.wake(0);
+    world.run_for(10_000);
+    world.partition(&[&[UP.0], &[0, 1, 2].map(Party::Tower)]);
+    let mut is_cut = false;
+    world.rewrite(UP, move |all: &mut Vec<ToRelay>| {
+        all.retain(|it| {
+            is_cut |= matches!(it, ToRelay::Docket(_));
+            !is_cut
+        })
+    });
+    world.wake(TRADER);
+    world.run_for(4000);
+    world.vanish(TRADER);
+    world.run_for(2000);
+    assert!(world.events(0).any(|it| matches!(it, Event::Delivered { .. })));
+}

@@ -120,6 +120,25 @@ fn with_two_stores_lost_the_last_copy_is_guarded_and_the_way_out_is_named() {
 }
 
 #[test]
+fn beside_an_empty_replica_and_a_silent_one_the_ways_out_are_named() {
+    let mut nodes = Nodes::start(1, 1);
+    nodes.stop("relay-0.2");
+    for at in 0..2 {
+        nodes.edit(&format!("relay-0.{at}"), |role| {
+            let Role::Relay(replica) = role else { unreachable!() };
+            (replica.leader, replica.is_ready) = (None, false);
+            if at == 1 {
+                (replica.is_recovering, replica.height) = (true, 0);
+            }
+        });
+    }
+    let page = page_of(&nodes);
+    for words in ["relay-0 lacks the stores of", "recover relay-0", "abandon --force"] {
+        assert!(page.contains(words), "{words}: {page}");
+    }
+}
+
+#[test]
 fn only_a_node_that_copies_from_its_mates_is_to_be_waited_for() {
     let nodes = Nodes::start(1, 1);
     for (is_recovering, fault) in [(true, Fault::CatchingUp), (false, Fault::NodeUnwell)] {

@@ -118,6 +118,8 @@ pub fn recall_payees(
     let Some(kept) = office.get::<Kept>(key)? else { return Ok(()) };
     let reports = kept.report(store, key.clone(), false)?.rows;
     let (mut meant, has_payees) = (Vec::new(), kept.rows.iter().any(|it| it.payee.is_some()));
+    // An unsent row of 0.9.0 has no known number, which may be a sent row's too.
+    let mut may_be_any = false;
     for (row, report) in kept.rows.iter().zip(&reports) {
         let is_due = match report.status {
             Status::Unsent | Status::Unknown => true,
@@ -127,7 +129,9 @@ pub fn recall_payees(
         };
         let payee = if has_payees { row.payee } else { payee_in_history(store, report)? };
         meant.extend(payee.map(|(number, key)| (number, key, is_due)));
+        may_be_any |= is_due && !has_payees && payee.is_none();
     }
+    let meant = meant.into_iter().map(|(number, key, is_due)| (number, key, is_due || may_be_any));
     Ok(payees.recall(store, meant)?)
 }
 

@@ -63,10 +63,11 @@ impl WritePagesHandler<'_> {
 
     fn hand_dockets_over(&mut self, reveal: SentReveal, session: LinkId) {
         let SentReveal { request: upload, group, key, payments } = reveal;
-        // A herald proves no delivery. But a slow link may not last until a reveal behind its dockets,
-        // and the relay would open those of a reveal with no gate with the last such reveal.
-        let goes_first = self.send_heralds(&payments, (group, session))
-            && self.link.slow_round_trip_ms().is_none()
+        // A wake on a slow or narrow link may not last until a reveal behind other pages. A herald
+        // proves no delivery, so the dockets go first too, but the relay would open those of a
+        // reveal with no gate with the last such reveal.
+        let goes_first = self.link.is_quick()
+            && self.send_heralds(&payments, (group, session))
             && upload != NO_UPLOAD;
         let mut end = 0;
         for part in self.split(&payments).into_iter().take(AT_ONCE) {

@@ -139,6 +139,11 @@ impl RelayLink {
         self.is_narrow || self.seemed_narrow
     }
 
+    /// Whether it is up, and neither its dial nor its letters have shown it to be slow or narrow.
+    pub fn is_quick(&self) -> bool {
+        self.connection().is_some_and(Connection::is_quick) && !self.seemed_narrow()
+    }
+
     pub fn began_ms(&self) -> Option<u64> {
         self.began_ms
     }

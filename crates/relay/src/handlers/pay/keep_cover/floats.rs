@@ -12,7 +12,7 @@ use crate::parts::liquidity::{EXTRA_PART, MIN_TOP_UP};
 use crate::parts::mail::{Float, Floats, Till};
 use crate::plan::Cover;
 
-/// The unearned parts of all floats take at most this part of what is spare.
+/// The unearned parts of all floats take at most this part of what is spare, and so do the earned.
 const FLOATS_PART: Amount = 4;
 /// Beyond this part, such a part is no larger than its trader's balance.
 const OPEN_PART: Amount = 8;
@@ -23,7 +23,7 @@ impl KeepCoverHandler<'_> {
     /// The only step that makes a float smaller, but for its own sales.
     pub fn on_float_asked(&mut self, till @ (phone, _): Till, wanted: Amount) -> ToPhone {
         let (old, (balance, moved)) = (self.mail.floats().of(till), self.means_of(phone));
-        let old = Float { earned: old.earned.max(moved), ..old };
+        let old = Float { earned: old.earned.max(moved).min(self.most_earned(old)), ..old };
         self.change_floats(|it| it.set(till, old));
         // In whole days, so that few syncs change the record.
         let until =
@@ -52,6 +52,14 @@ impl KeepCoverHandler<'_> {
         let state = record.channel.state();
         let room = state.balances.host + state.claims.iter().map(|it| it.amount).sum::<Amount>();
         (Some(state.balances.guest), room.abs_diff(record.first_room))
+    }
+
+    /// One sum can earn in many wallets, so the earned parts have a bound of their own.
+    fn most_earned(&mut self, own: Float) -> Amount {
+        let total = self.mail.floats().total().sum;
+        let all = (total + self.mail.floats().lent()).saturating_sub(self.mail.floats().unearned());
+        let left = ((self.cover().spare() + total) / FLOATS_PART).saturating_sub(all);
+        own.left + own.lent - own.unearned() + left
     }
 
     /// In place of her `own`. Earned floats count as spent, so each leaves most of the rest.

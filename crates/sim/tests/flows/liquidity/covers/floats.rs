@@ -142,6 +142,18 @@ fn a_traders_float_grows_with_her_sales_whatever_a_stranger_has_taken() {
 }
 
 #[test]
+fn one_sum_that_passes_through_many_wallets_earns_no_more_than_half_of_a_relay() {
+    let mut world = World::new(Shape { phone_balance: 2_000_000, ..shape(1, 40, 50_000_000) });
+    for wallet in 2..40 {
+        pay(&mut world, wallet, wallet - 1, &[1_500_000]);
+        [wallet - 1, wallet, wallet].into_iter().for_each(|it| visit(&mut world, it));
+        world.open_till(wallet, Amount::MAX);
+    }
+    let needed = world.leader_status(0).liquidity.needed;
+    assert!((10_000_000..25_000_000).contains(&needed), "{needed}");
+}
+
+#[test]
 fn a_restore_does_not_earn_a_float_again() {
     let mut world = behind_a_stranger(500_000);
     pay(&mut world, TRADER, BUYER, &[200_000]);
