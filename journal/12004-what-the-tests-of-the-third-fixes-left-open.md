@@ -8,7 +8,7 @@ These had no independent test of their own. The finders' scripts were run again.
 
 - **Heralds kept a reveal from every short wake on 2G,** and eight orders were refunded. Sending them in one wake only had not ended that on real sockets. Now nothing goes ahead of a reveal unless the dial was quick. All six traders then collected at the second wake. So on a slow link an order can again be paid twice after a cut, a restore and an abandoned relay. Test: `nothing_goes_ahead_of_a_reveal_after_a_slow_dial`.
 - **A payroll of 0.9.0 was told that an unchanged number had moved.** A firm that followed the advice paid 336 rows twice. An unsent row of 0.9.0 has no known number, so a number that a sent row shared was not looked up, and "not asked" was taken for "has left". Now such a row has every number looked up. It has no test in the project yet, as it takes a batch of over 8,000 rows that 0.9.0 began.
-- **One sum that passed through 40 wallets earned 29 of a relay's 50 million as floats.** The earned parts now take a quarter at most. Test: `one_sum_that_passes_through_many_wallets…`.
+- **One sum that passed through 40 wallets earned 29 of a relay's 50 million as floats.** The earned parts now take a quarter at most, so all floats take a half. He now gets 15 million, and the honest payment is saved, but the script asks for a quarter in all and still fails. Test: `one_sum_that_passes_through_many_wallets…`.
 
 ## Not mended
 
