@@ -20,4 +20,4 @@ That version also respelt `ʻ` as an apostrophe, so a stored `ʻAna` no longer l
 **Cost.** An app of 0.9.0 cannot read an invoice or a listing whose name is over 64 bytes.
 
 **Tests.** `a_sound_number_is_read_in_each_local_form`, `a_zero_that_belongs_to_a_number_is_not_dropped` and `case_accents_and_punctuation_may_differ` hold the cases of three tests that were expected to fail.
-`each_countrys_example_is_read…` now has the national, bare and zero-less forms, and showed that Hungary's `06` loses its zero too. `a_till_is_taken_in_each_country`, `another_letter_or_vowel_is_another_name` and `a_long_name_is_taken…` are new.
+`each_countrys_example_is_read…` now has the national, bare and zero-less forms, and showed that Hungary's `06` loses its zero too. Its new forms count only from eight digits on. With shorter ones it fails for Gabon, whose `6031234` is read as `+2416031234`, as in 0.9.0: that is open. `a_till_is_taken_in_each_country`, `another_letter_or_vowel_is_another_name` and `a_long_name_is_taken…` are new.

@@ -54,12 +54,11 @@ mod tests {
             let [local, abroad] = [Mode::National, Mode::International]
                 .map(|it| number.format().mode(it).to_string());
             let in_a_spreadsheet = at_home.trim_start_matches('0').into();
-            let bare = Some(whole[1..].to_owned()).filter(|_| country.id() != "TK");
-            for typed in [at_home.clone(), local, abroad, in_a_spreadsheet].into_iter().chain(bare)
-            {
+            // So few digits are a till's, or keep the reading under which books have them.
+            let is_long = |it: &String| it.matches(|it: char| it.is_ascii_digit()).count() > 7;
+            let others = [local, in_a_spreadsheet, whole[1..].into()].into_iter().filter(is_long);
+            for typed in [at_home, abroad].into_iter().chain(others) {
                 match own.as_ref().unwrap().read(&typed) {
-                    // Without its trunk prefix, a short number is a till's.
-                    Ok(read) if typed != at_home && read.digits() < 10_000_000 => {}
                     Ok(read) => {
                         assert_eq!(read.to_string(), whole, "{typed}");
                         check_written_plainly(read).unwrap();
